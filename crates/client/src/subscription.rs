@@ -1,8 +1,10 @@
 //! Following the saved log. The stream has no gap and no repetition, also across replicas.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures_util::future::select_all;
 use surgepage_format::Position;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::frame::FrameKind;
@@ -12,7 +14,7 @@ use surgepage_protocol::shard::ShardSet;
 use surgepage_protocol::{DecodeError, ServiceError};
 use surgepage_transport::{Connection, TransportError};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::channel::Target;
 use crate::log_service::RETRY_DELAY;
@@ -20,6 +22,11 @@ use crate::{Client, ClientError};
 
 /// A replica sends a frame at least every 100 ms, so one that is silent for this long has failed.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The limit on one attempt to subscribe, which takes up to five round trips.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+type ConnectionAttempt = JoinSet<Result<(Connection, Lineage), TransportError>>;
 
 /// One batch of the saved log, as its writer appended it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,8 +56,9 @@ pub struct Subscription {
     lineage: Lineage,
     replica_index: usize,
     connection: Option<Connection>,
-    /// The attempt to subscribe. Like the next two fields, it outlasts a cancelled read.
-    connection_attempt: JoinSet<Result<(Connection, Lineage), TransportError>>,
+    /// The attempts to subscribe, by replica index. One that exceeds [`SILENCE_TIMEOUT`] continues
+    /// beside the next replica's. Like the next two fields, they outlast a cancelled read.
+    connection_attempts: BTreeMap<usize, ConnectionAttempt>,
     /// When the replica counts as silent, unless the connection's buffered bytes have changed.
     silence_check: Option<(Instant, usize)>,
     failures: FailureRun,
@@ -65,7 +73,8 @@ pub struct Subscription {
 #[derive(Default)]
 struct FailureRun {
     start_time: Option<Instant>,
-    consecutive_refusal_count: usize,
+    /// The replicas that have refused since the last retryable error.
+    refusing_indexes: BTreeSet<usize>,
     last_refusal: Option<ClientError>,
 }
 
@@ -78,7 +87,7 @@ impl Client {
             replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
             lineage: Lineage::default(),
             connection: None,
-            connection_attempt: JoinSet::new(),
+            connection_attempts: BTreeMap::new(),
             silence_check: None,
             failures: FailureRun::default(),
             partial_entries: BytesMut::new(),
@@ -134,40 +143,42 @@ impl Subscription {
         self.client.start_polling();
         loop {
             log_service.knowledge.epoch.check_pin()?;
-            let (target, now) = (&log_service.replicas[self.replica_index].target, Instant::now());
+            let now = Instant::now();
             let new_check = (now + SILENCE_TIMEOUT, self.get_buffered_bytes());
             let (deadline, buffered_bytes) = *self.silence_check.get_or_insert(new_check);
-            let result = timeout_at(deadline, self.read_from_replica(target)).await;
+            let result = timeout_at(deadline, self.read_from_replica()).await;
             self.silence_check = None;
             let error = match result {
-                Ok(Ok(range)) => {
+                Ok(Ok(None)) => continue,
+                Ok(Ok(Some(range))) => {
                     let RecordsHeader { start, end, saved, .. } = range.header;
                     if end > start || end >= saved {
                         self.failures = FailureRun::default();
                     }
                     return Ok(range);
                 }
-                Ok(Err(error)) => target.convert_error(error),
+                Ok(Err(error)) => self.get_target().convert_error(error),
                 Err(_) if self.get_buffered_bytes() != buffered_bytes => continue,
                 Err(_) => ClientError::Timeout { timeout: SILENCE_TIMEOUT },
             };
-            (self.connection, self.connection_attempt) = (None, JoinSet::new());
-            self.partial_entries = BytesMut::new();
-            self.replica_index = (self.replica_index + 1) % log_service.replicas.len();
+            (self.connection, self.partial_entries) = (None, BytesMut::new());
+            let failed_index = self.replica_index;
+            self.replica_index = (failed_index + 1) % log_service.replicas.len();
             let failures = &mut self.failures;
             let start_time = *failures.start_time.get_or_insert(now);
             if error.is_retryable() {
-                failures.consecutive_refusal_count = 0;
+                failures.refusing_indexes.clear();
             } else {
-                failures.consecutive_refusal_count += 1;
+                failures.refusing_indexes.insert(failed_index);
                 // Another node may have taken the address of a replica that moved.
                 if failures.last_refusal.replace(error.clone()).is_none() {
                     self.client.discover_replicas().await;
                 }
             }
-            if failures.consecutive_refusal_count >= log_service.replicas.len()
+            if failures.refusing_indexes.len() >= log_service.replicas.len()
                 || start_time.elapsed() >= self.client.timeout
             {
+                self.connection_attempts.clear();
                 return Err(std::mem::take(failures).last_refusal.unwrap_or(error));
             }
             sleep(RETRY_DELAY).await;
@@ -178,34 +189,51 @@ impl Subscription {
         self.connection.as_ref().map_or(0, |connection| connection.reader.get_buffered_bytes())
     }
 
-    async fn open_connection(&mut self, target: &Target) -> Result<Connection, TransportError> {
-        if self.connection_attempt.is_empty() {
-            self.request.origin = self.lineage.find_origin(self.request.start);
-            let (client, target, request) =
-                (self.client.clone(), target.clone(), self.request.clone());
-            let known_epoch = self.lineage.get_epoch();
-            self.connection_attempt.spawn(async move {
-                let mut connection =
-                    target.connector.connect(&target.get_address(), target.endpoint).await?;
-                let start_time = Instant::now();
-                let lineage = connection.call(&request).await?;
-                if lineage.get_epoch() != known_epoch {
-                    client.check_epoch(lineage.get_epoch(), start_time).await?;
-                }
-                Ok((connection, lineage))
-            });
+    fn get_target(&self) -> &Target {
+        &self.client.shared.log_service.replicas[self.replica_index].target
+    }
+
+    fn start_attempt(&mut self) {
+        self.request.origin = self.lineage.find_origin(self.request.start);
+        let (client, target, request) =
+            (self.client.clone(), self.get_target().clone(), self.request.clone());
+        let known_epoch = self.lineage.get_epoch();
+        let attempt = timeout(ATTEMPT_TIMEOUT, async move {
+            let mut connection =
+                target.connector.connect(&target.get_address(), target.endpoint).await?;
+            let start_time = Instant::now();
+            let lineage = connection.call(&request).await?;
+            if lineage.get_epoch() != known_epoch {
+                client.check_epoch(lineage.get_epoch(), start_time).await?;
+            }
+            Ok((connection, lineage))
+        });
+        let tasks = self.connection_attempts.entry(self.replica_index).or_default();
+        tasks.spawn(async { attempt.await.map_err(std::io::Error::from)? });
+    }
+
+    /// Returns the result of the first attempt that ends, and sets `replica_index` to its replica.
+    async fn open_connection(&mut self) -> Result<Connection, TransportError> {
+        if !self.connection_attempts.contains_key(&self.replica_index) {
+            self.start_attempt();
         }
-        let result = self.connection_attempt.join_next().await.expect("an attempt has started");
-        let connection;
+        let attempts = self.connection_attempts.iter_mut().map(|(&index, attempt)| {
+            Box::pin(async move { (index, attempt.join_next().await.expect("it has one task")) })
+        });
+        let (result, connection);
+        (self.replica_index, result) = select_all(attempts).await.0;
+        self.connection_attempts.remove(&self.replica_index);
         (connection, self.lineage) = result.map_err(ServiceError::unavailable)??;
+        self.connection_attempts.clear();
         Ok(connection)
     }
 
-    async fn read_from_replica(&mut self, target: &Target) -> Result<SavedRange, TransportError> {
-        if self.connection.is_none() {
-            self.connection = Some(self.open_connection(target).await?);
-        }
-        let connection = self.connection.as_mut().expect("the connection is open");
+    /// Returns `None` after it has opened a connection, whose first frame has a timeout of its own.
+    async fn read_from_replica(&mut self) -> Result<Option<SavedRange>, TransportError> {
+        let Some(connection) = &mut self.connection else {
+            self.connection = Some(self.open_connection().await?);
+            return Ok(None);
+        };
         let mut frame = connection.reader.read_frame().await?;
         while frame.kind == FrameKind::ControlReply {
             let lineage: Lineage = frame.parse_json()?;
@@ -229,11 +257,11 @@ impl Subscription {
         }
         self.request.start = header.end;
         if self.partial_entries.is_empty() && !(RecordsFrame { header, entries }).is_partial() {
-            return Ok(SavedRange { header, entries: frame.body.slice_ref(entries) });
+            return Ok(Some(SavedRange { header, entries: frame.body.slice_ref(entries) }));
         }
         self.partial_entries.extend_from_slice(entries);
         let entries =
             (header.end > header.start).then(|| std::mem::take(&mut self.partial_entries));
-        Ok(SavedRange { header, entries: entries.unwrap_or_default().freeze() })
+        Ok(Some(SavedRange { header, entries: entries.unwrap_or_default().freeze() }))
     }
 }

@@ -64,6 +64,21 @@ async fn frame_may_take_longer_than_the_silence_timeout() {
 }
 
 #[tokio::test]
+async fn opening_may_take_longer_than_the_silence_timeout() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe(Position(0));
+    let handle_request = |request: Request| {
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(3)).await;
+            let frame = accept_subscription(&request, SAVED);
+            request.sender.send(|output| output.extend_from_slice(&frame));
+        });
+    };
+    let range = cluster.run_with(subscription.read_range(), handle_request).await.unwrap();
+    assert_eq!(range.header.end, SAVED);
+}
+
+#[tokio::test]
 async fn refusals_after_heartbeats_end_the_read() {
     let mut cluster = MockCluster::start().await;
     let mut subscription =
