@@ -13,6 +13,7 @@ mod batch;
 mod connection;
 mod connector;
 mod credential;
+mod delivery;
 mod descriptors;
 mod error;
 pub mod fault;
