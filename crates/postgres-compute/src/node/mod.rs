@@ -232,6 +232,7 @@ impl ComputeNode {
             Role::FixedPosition(position) => position,
             _ => client.get_saved_position().await?,
         };
+        store.delete_diverged_manifests(&client.get_lineage().await?).await?;
         let metadata_backup = MetadataBackup::open(&client, &store, &directory.path).await?;
         metadata_backup
             .populate_empty_archive(&directory, options.accepts_outdated_metadata)

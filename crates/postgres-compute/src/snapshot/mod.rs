@@ -19,6 +19,7 @@ mod retention;
 mod shutdown;
 mod store;
 mod stream_state;
+mod takeovers;
 mod timeline;
 mod upload;
 mod user_file_history;

@@ -221,7 +221,7 @@ impl MetadataStore {
         Ok(self.get_archive().set_log_pin("postgres", start).await?)
     }
 
-    async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
+    pub(super) async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
         stream::iter(names)
             .map(|name| async move { self.delete_copies(&name).await })
             .buffer_unordered(CONCURRENT_PIECE_COUNT)
@@ -230,7 +230,7 @@ impl MetadataStore {
     }
 }
 
-fn list_object_names(
+pub(super) fn list_object_names(
     names: &[SnapshotName],
     entries: &[HistoryEntry],
 ) -> impl Iterator<Item = String> {

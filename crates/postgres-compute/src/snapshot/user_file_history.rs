@@ -16,7 +16,7 @@ const HISTORY_DIRECTORY: &str = "user-files";
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct HistoryEntry {
     pub position: Position,
-    version: StateVersion,
+    pub version: StateVersion,
 }
 
 impl HistoryEntry {

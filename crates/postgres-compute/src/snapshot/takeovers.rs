@@ -1,0 +1,124 @@
+//! Finds the primaries whose WAL a forced recovery has replaced with earlier, unsaved WAL.
+//!
+//! The surviving replica can have entries that a later leader had overwritten on the others. The
+//! recovered log then reaches the positions of those primaries' snapshots, but with other WAL.
+
+use surgepage_format::Position;
+use surgepage_protocol::lineage::{Lineage, Origin};
+
+use super::retention::list_object_names;
+use super::store::format_name;
+use super::{MetadataStore, PrimaryId};
+use crate::error::Result;
+
+const TAKEOVER_DIRECTORY: &str = "takeovers";
+
+impl MetadataStore {
+    /// Records that no leader before the newest of `lineage` writes the WAL of `primary`, which
+    /// follows `log_end`.
+    pub async fn record_takeover(
+        &self,
+        primary: PrimaryId,
+        log_end: Position,
+        lineage: &Lineage,
+    ) -> Result<()> {
+        let Origin { epoch, term } = lineage.get_newest_origin().unwrap_or_default();
+        let fields = [primary.generation, primary.writer, log_end.0, epoch, term];
+        self.store_copies(&format_name(TAKEOVER_DIRECTORY, &fields), Default::default()).await
+    }
+
+    /// Deletes the snapshots and the history that follow a takeover in an ended epoch, if an earlier
+    /// leader wrote that part of the log with `lineage`.
+    pub async fn delete_diverged_manifests(&self, lineage: &Lineage) -> Result<()> {
+        if lineage.get_epoch() == lineage.get_first_epoch() {
+            return Ok(());
+        }
+        for [generation, writer, log_end, epoch, term] in
+            self.list_names(TAKEOVER_DIRECTORY).await?
+        {
+            let is_diverged = |position: Position| {
+                position.0 > log_end
+                    && (lineage.find_origin(position))
+                        .is_some_and(|origin| origin.epoch == epoch && origin.term < term)
+            };
+            if epoch == lineage.get_epoch() || !is_diverged(Position(log_end) + 1) {
+                continue;
+            }
+            let (mut names, mut entries) =
+                tokio::try_join!(self.list_snapshots(), self.list_history_entries())?;
+            names.retain(|name| is_diverged(name.consistent));
+            entries.retain(|entry| entry.version.primary == PrimaryId { generation, writer });
+            self.delete_objects(list_object_names(&names, &entries).collect()).await?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_archive::Archive;
+    use surgepage_config::{ArchiveConfig, ClusterConfig};
+    use surgepage_postgres::WalIdentity;
+
+    use super::*;
+    use crate::snapshot::{FileSet, Snapshot, StateVersion};
+
+    fn create_lineage(terms: &[(u64, u64, u64)]) -> Lineage {
+        let mut lineage = Lineage::default();
+        for &(start, epoch, term) in terms {
+            lineage.start_term(Position(start), Origin { epoch, term });
+        }
+        lineage
+    }
+
+    #[tokio::test]
+    async fn manifests_are_deleted_only_if_an_earlier_leader_wrote_their_positions()
+    -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let config = ClusterConfig {
+            cluster_id: uuid::Uuid::new_v4(),
+            record_format: "postgres".to_owned(),
+            archive: Some(ArchiveConfig::for_directory(directory.path())),
+            ..ClusterConfig::default()
+        };
+        Archive::open_or_create(&config).await?;
+        let store = MetadataStore::open(&config).await?;
+        for (writer, (log_end, epoch, term), consistent) in
+            [(1, (10, 7, 1), 100), (2, (100, 7, 2), 120), (3, (150, 8, 9), 160)]
+        {
+            let primary = PrimaryId { generation: 0, writer };
+            let (version, lineage) =
+                (StateVersion { primary, sequence: 0 }, create_lineage(&[(log_end, epoch, term)]));
+            store.record_takeover(primary, Position(log_end), &lineage).await?;
+            store.record_user_files(Position(log_end), version, FileSet::new()).await?;
+            let snapshot = Snapshot {
+                identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
+                redo_start: Position(log_end),
+                wal_headers: Vec::new(),
+                files: FileSet::new(),
+                user_files: FileSet::new(),
+                state_version: Some(version),
+                shutdown: None,
+            };
+            store.publish_snapshot(snapshot, Position(consistent)).await?;
+        }
+        for (terms, expected_snapshots, expected_entries) in [
+            (
+                &[(10, 7, 1), (100, 7, 2), (150, 8, 9)][..],
+                &[100, 120, 160][..],
+                &[10, 100, 150][..],
+            ),
+            (&[(10, 7, 1), (150, 8, 9)], &[100, 160], &[10, 150]),
+        ] {
+            store.delete_diverged_manifests(&create_lineage(terms)).await?;
+            let positions = store.list_consistent_positions().await?;
+            assert_eq!(Vec::from_iter(positions.iter().map(|end| end.0)), expected_snapshots);
+            let entries = store.list_history_entries().await?;
+            assert_eq!(
+                Vec::from_iter(entries.iter().map(|entry| entry.position.0)),
+                expected_entries
+            );
+        }
+        Ok(())
+    }
+}
