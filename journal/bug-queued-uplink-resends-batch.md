@@ -6,5 +6,7 @@
   batch from its first byte. Every route had the same queue.
 - **Fix:** Reports and route changes start only once a later request on another channel has overtaken the probe. A probe can still be lost, so a
   connection whose upload advances, by the kernel's `TCP_INFO`, outlasts a route change until it stalls or gets a reply. It outlasts the silence timeout too.
-- **Test:** `batch_is_saved_although_every_request_waits_in_a_queue`, `upload_that_advances_outlasts_route_changes`.
+  Its client reports nothing meanwhile: without that, lost probes of three writers still caused two handovers in 50 s.
+- **Test:** `batch_is_saved_although_every_request_waits_in_a_queue`, `upload_that_advances_outlasts_route_changes`,
+  `leader_that_receives_an_upload_is_not_reported`.
 - **Cost:** A failover takes one more round trip to a follower. A partition that begins after such an upload has ended, and before its reply, takes up to 3 s to detect.

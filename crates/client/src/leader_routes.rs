@@ -1,12 +1,12 @@
 //! The routes by which a writer reaches one replica as the leader: directly, or through a follower.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use surgepage_protocol::control::log::GetShardMapVersion;
 use surgepage_transport::Endpoint;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::channel::{Channel, Target};
 
@@ -17,10 +17,15 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const RECOVERY_PROBE_COUNT: u32 = 5;
 const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
+/// How long one observation of an advancing upload holds. A writer checks every 100 ms.
+const UPLOAD_PROGRESS_LIFETIME: Duration = Duration::from_millis(150);
+
 pub(crate) struct LeaderRoutes {
     /// The direct route comes first.
     channels: Vec<Arc<Channel>>,
     current_index: watch::Sender<usize>,
+    /// When a writer last saw its upload advance on one of the routes.
+    upload_progress_time: Mutex<Option<Instant>>,
 }
 
 impl LeaderRoutes {
@@ -33,7 +38,11 @@ impl LeaderRoutes {
             Channel::new(Target { forwards_to: Some(leader), ..follower.target.clone() })
         });
         let channels = [direct.clone()].into_iter().chain(forwarded).collect();
-        Arc::new(Self { channels, current_index: watch::Sender::new(0) })
+        Arc::new(Self {
+            channels,
+            current_index: watch::Sender::new(0),
+            upload_progress_time: Mutex::new(None),
+        })
     }
 
     pub fn get_channel(&self) -> &Arc<Channel> {
@@ -44,6 +53,15 @@ impl LeaderRoutes {
     pub async fn wait_for_change(&self, channel: &Arc<Channel>) {
         let is_other = |index: &usize| !Arc::ptr_eq(&self.channels[*index], channel);
         let _ = self.current_index.subscribe().wait_for(is_other).await;
+    }
+
+    pub fn record_upload_progress(&self) {
+        *self.upload_progress_time.lock().expect("no holder panics") = Some(Instant::now());
+    }
+
+    pub fn has_advancing_upload(&self) -> bool {
+        let progress_time = *self.upload_progress_time.lock().expect("no holder panics");
+        progress_time.is_some_and(|time| time.elapsed() < UPLOAD_PROGRESS_LIFETIME)
     }
 
     pub fn switch_route(self: &Arc<Self>) {

@@ -146,6 +146,10 @@ impl PartitionDetector {
             Caller::Client => return self.count_writer_report(leader_index),
             Caller::Worker | Caller::Other => {}
         }
+        // The probe was only lost, and a handover would restart every writer's upload.
+        if self.routes[leader_index].has_advancing_upload() {
+            return;
+        }
         let endpoint = self.replicas[leader_index].target.endpoint;
         let (Endpoint::LogReplica(leader), client_id) = (endpoint, self.client_id) else { return };
         for replica in self.replicas.iter().filter(|replica| replica.target.endpoint != endpoint) {

@@ -200,6 +200,7 @@ impl Session {
         };
         // One timer runs for each interval, not for each batch.
         let mut silence_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
+        let mut upload_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
         let mut other_leader = pin!(Fuse::terminated());
         let mut is_open = true;
         while is_open || !self.window.is_empty() {
@@ -216,6 +217,7 @@ impl Session {
                 }
             }
             let is_timed = self.window.has_unanswered_appends() && other_leader.is_terminated();
+            let is_upload_watched = route_change.is_terminated() || !other_leader.is_terminated();
             tokio::select! {
                 biased;
                 frame = reader.read_frame() => {
@@ -245,9 +247,12 @@ impl Session {
                         break;
                     }
                 }
-                () = async { sleep(LEADER_CHECK_INTERVAL).await }, if route_change.is_terminated() => {
-                    if get_upload_state(&reader)? == UploadState::Stalled {
-                        break;
+                () = &mut upload_timer, if is_upload_watched => {
+                    upload_timer.as_mut().reset(Instant::now() + LEADER_CHECK_INTERVAL);
+                    match get_upload_state(&reader)? {
+                        UploadState::Advancing => routes.record_upload_progress(),
+                        UploadState::Stalled if route_change.is_terminated() => break,
+                        UploadState::Stalled | UploadState::Idle => {}
                     }
                 }
                 () = &mut silence_timer, if is_timed => {

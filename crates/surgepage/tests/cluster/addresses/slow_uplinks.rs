@@ -2,17 +2,18 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use surgepage_client::Client;
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::leader_health::ReportWriterPartition;
 use surgepage_protocol::control::log::GetShardMapVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::TIMEOUT;
+use crate::harness::{TIMEOUT, wait_until};
 use crate::log_service::{LogCluster, generate_batch};
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -78,16 +79,39 @@ async fn batch_is_saved_although_every_request_waits_in_a_queue() {
     assert_batch_is_saved(generate_batch(1), |_| Duration::from_secs(1)).await;
 }
 
+fn has_request(chunk: &[u8], method: &str) -> bool {
+    chunk.len() < 1000 && chunk.windows(method.len()).any(|window| window == method.as_bytes())
+}
+
+/// Loses every probe, so the route changes about twice a second. It passes 4 MB/s of other chunks.
+fn get_lossy_delay(chunk: &[u8]) -> Duration {
+    if has_request(chunk, GetShardMapVersion::METHOD) {
+        return TIMEOUT;
+    }
+    Duration::from_millis(16).mul_f64(chunk.len() as f64 / CHUNK_BYTES as f64)
+}
+
 #[tokio::test]
 async fn upload_that_advances_outlasts_route_changes() {
-    // Every probe is lost, so the route changes about twice a second. The upload takes over 2 s.
-    assert_batch_is_saved(generate_batch(1000), |chunk| {
-        let method = GetShardMapVersion::METHOD.as_bytes();
-        if chunk.len() < 1000 && chunk.windows(method.len()).any(|window| window == method) {
-            TIMEOUT
-        } else {
-            Duration::from_millis(16).mul_f64(chunk.len() as f64 / CHUNK_BYTES as f64)
+    assert_batch_is_saved(generate_batch(1000), get_lossy_delay).await;
+}
+
+#[tokio::test]
+async fn leader_that_receives_an_upload_is_not_reported() {
+    static SENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+    static HAS_REPORT: AtomicBool = AtomicBool::new(false);
+    let get_delay = |chunk: &[u8]| {
+        let is_uploading = SENT_BYTES.fetch_add(chunk.len(), Relaxed) < 4_000_000;
+        if is_uploading && has_request(chunk, ReportWriterPartition::METHOD) {
+            HAS_REPORT.store(true, Relaxed);
         }
+        get_lossy_delay(chunk)
+    };
+    // A proxy that is short of CPU stalls the upload, which justifies a report.
+    wait_until("an upload causes no report", async || {
+        SENT_BYTES.store(0, Relaxed);
+        assert_batch_is_saved(generate_batch(600), get_delay).await;
+        (!HAS_REPORT.swap(false, Relaxed)).then_some(())
     })
     .await;
 }
