@@ -184,6 +184,7 @@ impl Planner<'_> {
     }
 
     /// A move stops being useful when its target fails or drains, or its failed source returns.
+    /// Only an answer shows that return, since a new leader counts no server as failed at first.
     fn is_move_still_useful(
         &self,
         copies: &ShardCopies,
@@ -192,6 +193,7 @@ impl Planner<'_> {
     ) -> bool {
         self.loads.contains_server(target.server)
             && (self.is_repair(copies, source, target)
+                || self.input.unverified_servers.contains(&source.server)
                 || self.loads.predict_load(source.server, 1)
                     > self.loads.predict_load(target.server, 0))
     }

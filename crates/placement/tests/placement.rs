@@ -185,6 +185,17 @@ fn rereplication_is_cancelled_when_the_server_returns() {
 }
 
 #[test]
+fn new_leader_continues_a_rereplication_until_the_server_answers() {
+    let map = plan_next_map(&build_map(&[2; 4], 0), &build_input(&[1])).unwrap();
+    // A new leader has yet to count any server as silent or as failed.
+    for unverified_ids in [&[0, 1, 2, 3][..], &[1]] {
+        let unverified_servers = unverified_ids.iter().copied().map(ServerId).collect();
+        let input = PlannerInput { unverified_servers, may_rebalance: false, ..build_input(&[]) };
+        assert!(plan_next_map(&map, &input).is_none(), "{unverified_ids:?}");
+    }
+}
+
+#[test]
 fn silent_server_keeps_its_copies_and_gets_no_new_ones() {
     let map = build_map(&[1; 4], 0);
     let mut input = build_input(&[0]);
