@@ -7,6 +7,7 @@
 **Cause.** `bloom` writes its init fork through generic WAL, which logs nothing for an unlogged relation. Only a later snapshot had the page, and no read node that was already running.
 
 **Fix.** A transaction that has created an init fork of one page logs that page before it commits, if the page has no LSN.
+A model testing the fix found that it missed a concurrent build, which creates the main fork in an earlier transaction.
 
 **Test.** `unlogged_indexes::unlogged_bloom_index_survives_a_crash_and_a_promotion`.
 

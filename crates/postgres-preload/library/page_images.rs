@@ -90,9 +90,10 @@ fn find_created_pages() -> Result<(), String> {
     let paths = BTreeSet::from_iter(CREATED_PATHS.with(|paths| paths.take()));
     for path in &paths {
         // An existing relation also gets new forks and segments. Its lock may be released by now.
-        let Some(segment) =
-            Segment::from_path(-1, path).filter(|file| paths.contains(file.get_relation_path()))
-        else {
+        // Only a concurrent index build adds an init fork to one, and it still holds that lock.
+        let Some(segment) = Segment::from_path(-1, path).filter(|file| {
+            file.first_page.fork == INIT_FORK || paths.contains(file.get_relation_path())
+        }) else {
             continue;
         };
         // A subtransaction's abort has removed its files.

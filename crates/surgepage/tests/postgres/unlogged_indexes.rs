@@ -89,7 +89,9 @@ fn unlogged_bloom_index_survives_a_crash_and_a_promotion() -> Result<()> {
         "create extension bloom; create unlogged table t (n int); create index on t using bloom (n);
          begin; savepoint a; create index on t using bloom (n); rollback to a;
          create index dropped on t using bloom (n); drop index dropped;
-         create index on t using bloom (n); commit",
+         create index on t using bloom (n); commit;
+         create index concurrently on t using bloom (n);
+         create index rebuilt on t using bloom (n); reindex index concurrently rebuilt",
     )?;
     drop(primary);
     let script = "insert into t select generate_series(1, 100); set enable_seqscan = off;
