@@ -16,5 +16,8 @@ A restore after a compute node's snapshot is not checked, because it never uses 
 
 **Cost.** One listing for a start whose log ends with a shutdown checkpoint that has no files. Under that damage, a promotion replaces the `start`.
 
+**Regression.** A model testing the fix found that after a stream, `start` and `promote` each named the other as the remedy. Both now name `end-stream`
+(`refusals_after_a_damaged_stream_end_name_a_remedy_that_works`).
+
 **Limit.** If both copies of a compute primary's last manifest are deleted, the archive is exactly as after a crash just before their upload, and a start
 discards unlogged tables as after that crash. The same holds for a restore at the end of a stream that was later resumed, since only the last end is recorded.

@@ -59,7 +59,8 @@ pub async fn prepare_promotion(
     if context.store.check_stream_end(context.client.get_saved_position().await?).await? {
         refuse!(
             "a read node lacks the streamed primary's unlogged tables, exact sequences and BRIN \
-             range maps: use `surgepage postgres start` for the first primary"
+             range maps: use `surgepage postgres start` for the first primary. To give up those and \
+             that server's configuration, run `surgepage postgres end-stream --accept-loss`"
         );
     }
     Ok(promotion)

@@ -92,7 +92,9 @@ impl ShutdownFiles {
     pub fn refuse_start(reason: impl Display) -> Result<()> {
         refuse!(
             "cannot restore the unlogged tables: {reason}. To continue with empty ones, start a read \
-             node and promote it"
+             node and promote it. After a stream, repeat `surgepage postgres end-stream \
+             DATA_DIRECTORY` instead, or run `surgepage postgres end-stream --accept-loss` before \
+             that promotion"
         )
     }
 }

@@ -145,6 +145,24 @@ fn lost_snapshot_of_a_stream_end_fails_a_start_and_a_restore() -> Result<()> {
 }
 
 #[test]
+fn refusals_after_a_damaged_stream_end_name_a_remedy_that_works() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    stream_until_shutdown(&database, &mut server, "create table t as select 7")?;
+    let copies = list_newest_copies(&database, "snapshots")?;
+    copies.iter().try_for_each(|path| damage_object(path, Damage::FlippedBit, &[]))?;
+    assert_error_contains(database.start_node(&[]), "end-stream --accept-loss");
+    let read_node = database.start_node(&["--read-node"])?;
+    assert_error_contains(promote_node(&database, &read_node), "end-stream --accept-loss");
+    end_stream(&database, "--accept-loss")?;
+    promote_node(&database, &read_node)?;
+    assert_eq!(read_node.endpoint.run_sql("insert into t values (8); table t")?, "7\n8");
+    Ok(())
+}
+
+#[test]
 fn damaged_snapshot_of_a_shutdown_fails_only_a_start_of_a_primary() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut primary = database.start_node(&[])?;
