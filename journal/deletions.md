@@ -55,6 +55,7 @@ were taken from their call sites and comments.
 |---|---|---|
 | Replaces the data directory | `postgres-compute`: `node/directory.rs` | See [a lost archive](bug-pgfail-lost-archive-loses-database.md). |
 | Deletes snapshots and chunks | `snapshot` | No retained snapshot needs them, and a stock server's snapshot stays until it expires. Or they belong to a restore's source. Or a later primary took over before their position. |
+| Deletes durable states and the history of files | `replication/stream_end.rs` | The log ends with the stock server's shutdown, so their nodes wrote no WAL. |
 | Replaces a user's file | `node/user_files` | It is unedited, or it is moved to `replaced`. |
 | Discards local pages and caches | `postgres-preload`: `overlay.rs` | The page servers have them, and no retention rule applies. |
 | Removes unlogged relations' files; a read node's slots | `unlogged.rs`, `slots.rs` | PostgreSQL resets the former after a crash. The latter belong to the primary. |

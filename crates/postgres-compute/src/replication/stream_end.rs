@@ -31,6 +31,8 @@ pub fn is_server_stopped(data_directory: &Path) -> bool {
 /// Returns the end of the log.
 pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -> Result<Position> {
     let (store, client) = (MetadataStore::open(config).await?, Client::new(config)?);
+    // If the log ends with the server's shutdown afterwards, these are from nodes that wrote no WAL.
+    let state_objects = store.list_state_objects().await?;
     let mut position = client.get_saved_position().await?;
     let snapshot = load_stock_snapshot(&store, position).await?;
     let data_directory =
@@ -43,6 +45,8 @@ pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -
         source.check_relation_files()?;
         let snapshot = capture_snapshot(&store, &source, &summary, position).await?;
         source.check_unchanged()?;
+        // They have an older snapshot's configuration, which would override that of this one.
+        store.delete_objects(state_objects).await?;
         store.publish_snapshot(snapshot, position).await?;
     } else {
         // A stream that still runs would move the end.

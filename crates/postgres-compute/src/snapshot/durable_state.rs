@@ -12,6 +12,7 @@ use super::MetadataStore;
 use super::file_set::FileSet;
 use super::objects::Manifest;
 use super::store::format_name;
+use super::user_file_history::HistoryEntry;
 use crate::error::{Result, refuse};
 
 const PRIMARY_DIRECTORY: &str = "primaries";
@@ -131,6 +132,14 @@ impl MetadataStore {
             self.delete_copies(&older_version.to_object_name()).await?;
         }
         Ok(())
+    }
+
+    /// Returns the names of all states, and of the history of their user files.
+    pub async fn list_state_objects(&self) -> Result<Vec<String>> {
+        let (versions, entries) =
+            tokio::try_join!(self.list_state_versions(), self.list_history_entries())?;
+        let state_names = versions.into_iter().map(StateVersion::to_object_name);
+        Ok(state_names.chain(entries.into_iter().map(HistoryEntry::to_object_name)).collect())
     }
 
     async fn list_primaries(&self) -> Result<Vec<PrimaryId>> {

@@ -15,7 +15,7 @@ use super::durable_state::PrimaryId;
 use super::file_set::{CONCURRENT_PIECE_COUNT, ChunkId, FileSet, list_chunks};
 use super::objects::{CHUNK_DIRECTORY, Manifest, format_chunk_name};
 use super::store::{FREE_SPACE_NAME, SnapshotName, is_damage};
-use super::user_file_history::{HistoryEntry, remove_orphaned_entries};
+use super::user_file_history::{HistoryEntry, is_orphaned_snapshot, remove_orphaned_entries};
 use super::{MetadataStore, Snapshot};
 use crate::error::{Result, refuse};
 
@@ -147,7 +147,7 @@ impl MetadataStore {
             if !known_names.contains(&name)
                 && let Some(mut snapshot) = self.load_undamaged_manifest::<Snapshot>(&name).await?
             {
-                let is_orphaned = self.is_orphaned_snapshot(&snapshot, consistent, entries);
+                let is_orphaned = is_orphaned_snapshot(&snapshot, consistent, entries);
                 // A restore at a stock server's shutdown uses the files of that shutdown.
                 let is_from_stock_server = !self.is_compute_snapshot(&snapshot);
                 snapshot.shutdown.take_if(|_| !is_from_stock_server);
@@ -221,7 +221,7 @@ impl MetadataStore {
         Ok(self.get_archive().set_log_pin("postgres", start).await?)
     }
 
-    pub(super) async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
+    pub async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
         stream::iter(names)
             .map(|name| async move { self.delete_copies(&name).await })
             .buffer_unordered(CONCURRENT_PIECE_COUNT)

@@ -32,6 +32,7 @@ use surgepage_format::Position;
 use surgepage_postgres::{Fork, Lsn};
 
 use super::file_set::{ChunkId, list_chunks};
+use super::user_file_history::is_orphaned_snapshot;
 use super::{FileSet, ListedFile, Snapshot, get_fork};
 use crate::error::{ComputeError, Result, refuse};
 
@@ -135,7 +136,7 @@ impl MetadataStore {
         for name in names[..usable_count].iter().rev() {
             let mut result = self.load_manifest::<Snapshot>(&name.to_object_name()).await;
             if let Ok(Some(snapshot)) = &mut result {
-                if self.is_orphaned_snapshot(snapshot, name.consistent, &entries) {
+                if is_orphaned_snapshot(snapshot, name.consistent, &entries) {
                     continue;
                 }
                 self.apply_timeline(snapshot).await?;

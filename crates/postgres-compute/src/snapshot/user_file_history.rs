@@ -26,6 +26,19 @@ impl HistoryEntry {
     }
 }
 
+/// Returns whether `entries` show that a later primary than that of `snapshot` took over before
+/// `consistent`. They prove nothing about a stock server, which can continue after a takeover that
+/// has written no WAL.
+pub(super) fn is_orphaned_snapshot(
+    snapshot: &Snapshot,
+    consistent: Position,
+    entries: &[HistoryEntry],
+) -> bool {
+    snapshot.state_version.is_some_and(|StateVersion { primary, .. }| {
+        entries.iter().any(|entry| entry.position < consistent && entry.version.primary > primary)
+    })
+}
+
 /// Removes and returns the orphaned ones of the sorted `entries`.
 pub(super) fn remove_orphaned_entries(entries: &mut Vec<HistoryEntry>) -> Vec<HistoryEntry> {
     let mut last_primary = None;
@@ -61,21 +74,6 @@ impl MetadataStore {
             snapshot.user_files = self.load_listed_manifest(&entry.to_object_name()).await?;
         }
         Ok(())
-    }
-
-    /// Returns whether `entries` show that a later primary than that of `snapshot` took over before
-    /// `consistent`. A stock server precedes every primary.
-    pub(super) fn is_orphaned_snapshot(
-        &self,
-        snapshot: &Snapshot,
-        consistent: Position,
-        entries: &[HistoryEntry],
-    ) -> bool {
-        let primary = snapshot.state_version.map(|version| version.primary);
-        // Format version 1 names no primary.
-        (primary.is_some() || !self.is_compute_snapshot(snapshot))
-            && (entries.iter())
-                .any(|entry| entry.position < consistent && Some(entry.version.primary) > primary)
     }
 
     pub(super) async fn list_history_entries(&self) -> Result<Vec<HistoryEntry>> {

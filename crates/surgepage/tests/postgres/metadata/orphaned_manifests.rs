@@ -1,15 +1,18 @@
-//! Manifests of WAL that a forced recovery has lost, which reach the archive after the next takeover.
+//! Manifests that do not belong to the log: those of lost WAL, and those of a failed takeover.
 
 use std::fs;
 use std::time::Duration;
 
 use anyhow::Result;
 use surgepage_local_cluster::NodeId;
+use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_process::{Installation, TemporaryServer};
 use surgepage_protocol::ReplicaId;
 
+use super::restored_stock_files::stream_until_shutdown;
 use super::{check_restored_primary, list_objects, publish_snapshot, save_record_after};
 use crate::epochs::force_recovery_from_survivor;
-use crate::harness::{TIMEOUT, TestDatabase, wait_until};
+use crate::harness::{TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 
 #[test]
 fn late_manifests_of_lost_wal_are_ignored_and_deleted() -> Result<()> {
@@ -75,4 +78,36 @@ fn late_manifests_of_lost_wal_are_ignored_and_deleted() -> Result<()> {
         publish_snapshot(&primary)?;
         Ok(late_manifests.iter().all(|(_, path)| !path.exists()))
     })
+}
+
+#[test]
+fn start_that_fails_after_its_takeover_hides_nothing_of_a_later_stream_end() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let import_manifests = list_objects(&database, "snapshots")?;
+    stream_until_shutdown(&database, &mut server, "create unlogged table t as select 1")?;
+    let manifests = list_objects(&database, "snapshots")?.into_iter();
+    manifests.filter(|path| !import_manifests.contains(path)).try_for_each(fs::remove_file)?;
+    assert_error_contains(database.start_node(&[]), "cannot restore the unlogged tables");
+    let mut entries = Vec::new();
+    for path in list_objects(&database, "user-files")? {
+        entries.push((fs::read(&path)?, path));
+    }
+    assert!(!entries.is_empty());
+
+    let script = "insert into t values (2); alter system set geqo_effort = 2";
+    stream_until_shutdown(&database, &mut server, script)?;
+    let check_node = |node: &NodeProcess| {
+        assert_eq!(node.endpoint.run_sql("table t; show geqo_effort")?, "1\n2\n2");
+        Ok(())
+    };
+    let position =
+        database.runtime.block_on(database.cluster.create_client()?.get_saved_position())?;
+    check_restored_primary(&database, position, check_node)?;
+    // Earlier releases leave the failed node's entries.
+    fs::create_dir_all(entries[0].1.parent().unwrap())?;
+    entries.iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?;
+    check_node(&database.start_node(&[])?)
 }
