@@ -129,15 +129,21 @@ impl Scenario {
 
     async fn assert_lease_ends_for(&mut self, resource: Resource, batch: &[u8]) {
         let lease = self.client.acquire_lease(Position(0), LONG_HISTORY).await.unwrap();
-        let error = wait_until("the lease ends", async || {
+        let mut batch_count = 0;
+        let error = loop {
+            // About 170 batches suffice. A limit in time would measure the machine's speed.
+            batch_count += 1;
+            assert!(batch_count <= 1500, "the lease has not ended");
             self.append_batch(batch).await;
             let pushback = self.client.call_leader(&GetReplicaStatus {}).await.unwrap().pushback;
             let result = self.client.renew_lease(lease, Position(0), LONG_HISTORY).await;
             let is_throttled = pushback.is_some_and(|status| status.resource == resource);
             assert!(!(is_throttled && result.is_ok()), "the lease has caused pushback");
-            result.err()
-        })
-        .await;
+            match result {
+                Ok(_) => tokio::time::sleep(Duration::from_millis(25)).await,
+                Err(error) => break error,
+            }
+        };
         let ClientError::Service(ServiceError::LeaseEnded { reason, .. }) = error else {
             panic!("unexpected error: {error}");
         };
