@@ -93,7 +93,6 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Archive
 
-- A late segment of a lost archive may stop a subscription from the new one, because `read_batches` skips `Corrupt` but not `ForeignObject`.
 - `restore` of a PostgreSQL cluster can write to the source's archive, where it repairs a damaged first copy.
 - A repeated restore that picks a newer snapshot may leave a gap in `initial-wal/`, which a primary retries without end under `wal_keep_size`.
 

@@ -64,9 +64,11 @@ pub async fn download_segments(
         segments.retain(|segment| segment.range.start < end);
         let mut next_starts =
             Vec::from_iter(segments.iter().skip(1).map(|segment| segment.range.start)).into_iter();
-        let reads = segments.into_iter().map(|segment| archive.read_segment(segment.range));
+        let reads = segments.into_iter().map(|segment| async move {
+            (segment.range.end, archive.read_segment(segment.range).await)
+        });
         let mut segments = stream::iter(reads).buffered(read_count);
-        while let Some(result) = segments.next().await {
+        while let Some((segment_end, result)) = segments.next().await {
             let next_start = next_starts.next();
             let batches = match result {
                 // The next segment, of another uploader, holds the same records.
@@ -75,6 +77,8 @@ pub async fn download_segments(
                 {
                     continue;
                 }
+                // An earlier segment held all its records.
+                Err(error) if error.is_damage() && segment_end <= cursor => continue,
                 result => result?,
             };
             check_overlap(&previous_batches, &batches)?;

@@ -293,7 +293,7 @@ impl Archive {
         let (mut first_batches, mut damage) = (None::<Vec<Batch>>, None);
         for segment in segments {
             match (self.read_segment(segment.range).await, &first_batches) {
-                (Err(error @ ArchiveError::Corrupt { .. }), _) => damage = Some(error),
+                (Err(error), _) if error.is_damage() => damage = Some(error),
                 (result, Some(first_batches)) => check_overlap(first_batches, &result?)?,
                 (result, None) => first_batches = Some(result?),
             }

@@ -111,6 +111,26 @@ async fn damaged_segment_is_skipped_only_if_another_holds_its_records() -> Resul
 }
 
 #[tokio::test]
+async fn redundant_segment_that_is_damaged_or_foreign_stops_no_read() -> Result<()> {
+    for is_foreign in [false, true] {
+        let (fixture, other) = (Fixture::create().await?, Fixture::create().await?);
+        fixture.upload_log(0..200, 200).await?;
+        fixture.upload_log(100..200, 100).await?;
+        other.upload_log(100..200, 100).await?;
+        let path = &fixture.list_files("log")[1];
+        if is_foreign {
+            fs::copy(&other.list_files("log")[0], path)?;
+        } else {
+            flip_last_bit(path)?;
+        }
+        let position = fixture.get_position(150);
+        assert_eq!(fixture.archive.read_batches(position).await?[0].start, position);
+        fixture.assert_pages_match(200).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn snapshot_at_the_log_end_needs_no_segment() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..100, 100).await?;
