@@ -57,6 +57,10 @@ Most come from reading the fixes, and none has an expected-failure test.
 - If both copies of a compute primary's last metadata manifest are deleted, the archive is as after a crash, so unlogged tables are empty.
 - The first primary after a move loses the stock server's unlogged tables if its postmaster is signalled between its first WAL record and its opening.
 - A stalled promotion exits if a newer primary has more transactions or locks than its node can hold.
+- After a forced recovery, a late snapshot of `end-stream`, or in the format of 0.1.0, is not recognized as lost WAL's.
+- After a forced recovery from a replica with unsaved WAL, a restore uses a snapshot of the replaced WAL until a compute node has started.
+  If a primary of an earlier release wrote it, so do starts.
+- A subscription does not compare a late segment with one whose end is in another GiB of the log.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
 - Some deletions rest on a weaker proof than a read of the replacement (deletions.md).
@@ -84,6 +88,12 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - Seen: under a write cap, a small writer waited 51 s behind four large ones.
 - A leader that misses the 0.4 s of its writers' partition reports stays, and they append through a follower until the partition ends.
 - A custom record that changes a range of pages has no bound at admission.
+- Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.
+- Three fixed timeouts span several round trips: a page server's connection to a replica (1 s), `status` (2 s), and a handshake (5 s).
+- A subscriber behind a proxy that keeps its TCP window closed for 500 ms counts as stalled.
+- Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
+- If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
+- Under `no_archive`, page servers that have restarted with the only replica's new address do not probe its old one.
 - A renewal may move a lease back to the horizon without the check of the workers' `oldest_readable` that a new lease gets.
 - Seen: `status` warns `server_behind` for a drained server without shards.
 
@@ -93,6 +103,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Archive
 
+- The repair of a damaged segment does not check the archive's owner again.
 - `restore` of a PostgreSQL cluster can write to the source's archive, where it repairs a damaged first copy.
 - A repeated restore that picks a newer snapshot may leave a gap in `initial-wal/`, which a primary retries without end under `wal_keep_size`.
 
