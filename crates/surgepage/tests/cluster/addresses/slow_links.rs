@@ -1,7 +1,6 @@
 //! Links that take longer for one batch than any timeout between replicas.
 
 use std::io;
-use std::process::Command;
 use std::time::Duration;
 
 use surgepage_local_cluster::NodeId;
@@ -9,21 +8,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use super::run_test_in_child_process;
 use crate::harness::TIMEOUT;
 use crate::log_service::{LogCluster, generate_batch};
 
 const BYTES_PER_SECOND: f64 = 4e6;
-
-/// It is set in the process that runs a single test.
-const CHILD_VARIABLE: &str = "SURGEPAGE_TEST_CHILD";
-
-fn run_test_in_child_process() {
-    let mut command = Command::new(std::env::current_exe().unwrap());
-    command.args(["--exact", std::thread::current().name().unwrap()]);
-    let output = command.env(CHILD_VARIABLE, "1").output().unwrap();
-    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(output.status.success() && text.contains(" 1 passed"), "{text}");
-}
 
 async fn forward_slowly(mut socket: TcpStream, target: String) -> io::Result<()> {
     let mut target_socket = TcpStream::connect(target).await?;
@@ -46,9 +35,8 @@ async fn forward_slowly(mut socket: TcpStream, target: String) -> io::Result<()>
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batch_that_takes_seconds_to_replicate_is_saved() {
-    // The other tests' forks stall every thread of this process, and so all links at once.
-    if std::env::var_os(CHILD_VARIABLE).is_none() {
-        return run_test_in_child_process();
+    if run_test_in_child_process() {
+        return;
     }
     let mut cluster = LogCluster::create(3, |_| {});
     let direct_client = cluster.connect();

@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use super::run_test_in_child_process;
 use crate::harness::{TIMEOUT, wait_until};
 use crate::log_service::{LogCluster, generate_batch};
 
@@ -76,6 +77,9 @@ async fn assert_batch_is_saved(batch: Vec<u8>, get_delay: fn(&[u8]) -> Duration)
 
 #[tokio::test]
 async fn batch_is_saved_although_every_request_waits_in_a_queue() {
+    if run_test_in_child_process() {
+        return;
+    }
     assert_batch_is_saved(generate_batch(1), |_| Duration::from_secs(1)).await;
 }
 
@@ -93,6 +97,9 @@ fn get_lossy_delay(chunk: &[u8]) -> Duration {
 
 #[tokio::test]
 async fn upload_that_advances_outlasts_route_changes() {
+    if run_test_in_child_process() {
+        return;
+    }
     assert_batch_is_saved(generate_batch(1000), get_lossy_delay).await;
 }
 
@@ -100,6 +107,9 @@ async fn upload_that_advances_outlasts_route_changes() {
 async fn leader_that_receives_an_upload_is_not_reported() {
     static SENT_BYTES: AtomicUsize = AtomicUsize::new(0);
     static HAS_REPORT: AtomicBool = AtomicBool::new(false);
+    if run_test_in_child_process() {
+        return;
+    }
     let get_delay = |chunk: &[u8]| {
         let is_uploading = SENT_BYTES.fetch_add(chunk.len(), Relaxed) < 4_000_000;
         if is_uploading && has_request(chunk, ReportWriterPartition::METHOD) {
