@@ -102,10 +102,14 @@ async fn run_operator_commands() {
     })
     .await;
     source.kill(survivor);
+    // The archive must lack that batch too.
+    let archive_path = directory.path().join("source/archive");
+    std::fs::rename(&archive_path, archive_path.with_extension("unmounted")).unwrap();
     let end = writer.append(encode_write(page_id, 0, b"lost")).await.unwrap().end;
     client.get_page(page_id, end).await.unwrap();
     other_replicas.into_iter().for_each(|node| source.kill(node));
     other_replicas.into_iter().for_each(|node| source.wipe(node).unwrap());
+    std::fs::rename(archive_path.with_extension("unmounted"), archive_path).unwrap();
     source.start_all().unwrap();
     for (program, expected_text) in [
         (&*engine, "restart it on an empty data directory first"),
