@@ -16,7 +16,11 @@ pub fn stream_until_shutdown(
 ) -> Result<()> {
     server.start()?;
     let stream = ChildGuard::spawn(&mut create_stream_command(database, &server.endpoint))?;
-    wait_until_true(&server.endpoint, "select state = 'streaming' from pg_stat_replication")?;
+    // The stream first compares WAL on connections without its slot, for which no shutdown waits.
+    wait_until_true(
+        &server.endpoint,
+        "select state = 'streaming' from pg_replication_slots join pg_stat_replication on pid = active_pid",
+    )?;
     server.endpoint.run_sql(script)?;
     server.stop()?;
     drop(stream);
