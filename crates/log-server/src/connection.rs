@@ -335,11 +335,9 @@ impl Session {
                 self.answer_call(request_id, call, |_: ProbeReplicaMove| Ok(refusal))
             }
             ComputeLogChecksum::METHOD => {
-                self.answer_call(request_id, call, |ComputeLogChecksum { start, end }| {
-                    Ok(handle.inspect_replica(|replica| {
-                        replica.get_log().compute_batch_checksum(start, end)
-                    }))
-                })
+                let request = call.parse_params()?;
+                let reply = crate::log_checksum::compute_log_checksum(handle, request).await;
+                self.answer_call(request_id, call, |_: ComputeLogChecksum| reply)
             }
             VerifyEntries::METHOD => {
                 let VerifyEntries { after_index } = call.parse_params()?;

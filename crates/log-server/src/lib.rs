@@ -13,6 +13,7 @@ mod fixed_settings;
 mod forwarding;
 mod handle;
 mod import_record;
+mod log_checksum;
 mod maintenance;
 mod offline;
 mod oversized_batches;

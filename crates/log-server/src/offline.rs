@@ -7,11 +7,12 @@ use surgepage_format::Position;
 use surgepage_log::Limits;
 use surgepage_log::entry::{Entry, LogPoint};
 use surgepage_log::storage::{LogStorage, ReadError, ReadStart};
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::{ReplicaId, ServiceError};
 
 use crate::LogServerError;
 use crate::disk::FileDisk;
+use crate::log_checksum::compute_range_checksum;
 
 /// The log in a stopped replica's data directory, including entries that may not be committed.
 pub struct OfflineLog {
@@ -44,6 +45,15 @@ impl OfflineLog {
     /// Returns what the replica would know about this disk after a reboot.
     pub fn get_disk_trust(&self) -> DiskTrust {
         self.disk_trust
+    }
+
+    /// Returns the CRC-32C of the log's bytes from `start` to `end`.
+    pub async fn compute_checksum(
+        &self,
+        start: Position,
+        end: Position,
+    ) -> Result<u32, ServiceError> {
+        compute_range_checksum(start, end, async |position| Ok(self.read_entries(position)?)).await
     }
 
     /// Reads about 1 MiB of entries, from the first that ends after `position`.

@@ -134,7 +134,8 @@ impl LocalLog {
         (position == end).then_some(checksum)
     }
 
-    pub(crate) fn read_cached(
+    /// Like [`Self::read_committed`], for the entries up to `last_index`, committed or not.
+    pub fn read_cached(
         &self,
         start: ReadStart,
         last_index: u64,

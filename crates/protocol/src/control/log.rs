@@ -142,6 +142,10 @@ pub struct ComputeLogChecksum {
     pub start: Position,
     /// The end of the last batch.
     pub end: Position,
+    /// Allows any range of the retained log, on disk or inside batches. The reply is then an error
+    /// instead of `None`, except from earlier releases, which ignore this field.
+    #[serde(default)]
+    pub is_byte_range: bool,
 }
 define_method!(ComputeLogChecksum, "compute_log_checksum", Admin, Option<u32>);
 

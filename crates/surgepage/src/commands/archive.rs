@@ -47,7 +47,7 @@ enum Action {
         /// Confirm that each old replica that does not answer is stopped for good
         #[arg(long = "old-replicas-are-stopped")]
         are_old_replicas_stopped: bool,
-        /// The end of this log. Accept the loss of any later log of old replicas that do not answer
+        /// Accept the loss of the old replicas' log after this position, which a refusal names
         #[arg(long, value_name = "POSITION")]
         accept_loss_after: Option<Position>,
         #[command(flatten)]

@@ -12,12 +12,15 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_log::has_quorum;
 use surgepage_protocol::control::archive::{AnnounceArchiveClaim, OWNER_CHECK_INTERVAL};
-use surgepage_protocol::control::log::{DiskTrust, GetLineage, GetReplicaStatus};
+use surgepage_protocol::control::log::{
+    ComputeLogChecksum, DiskTrust, GetLineage, GetReplicaStatus,
+};
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Connector, Endpoint, TransportError};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
+use super::claiming_log::ClaimingLog;
 use super::old_log_directories::find_old_log;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,6 +36,7 @@ enum OldReplica {
     Absent,
     /// It has acknowledged nothing past `log_end`.
     Running {
+        trimmed: Position,
         log_end: Position,
         is_fenced: bool,
         disk_trust: DiskTrust,
@@ -56,7 +60,8 @@ pub async fn claim_archive(
     accept_loss_after: Option<Position>,
 ) -> anyhow::Result<Position> {
     let archive = Archive::open(config).await?;
-    let (_, saved) = check_archive_end(&archive, client, leader).await?;
+    let log = ClaimingLog::compare_with_archive(&archive, client, leader).await?;
+    let saved = log.saved;
     let lineage = client.call_replica(leader, &GetLineage {}).await?;
     let (connector, old_addresses) =
         (&Connector::new(config)?, archive.list_replaced_replicas(config).await?);
@@ -75,42 +80,46 @@ pub async fn claim_archive(
     // The change of the owner discards these.
     let local_directories = archive.list_local_owner_directories().await?;
     // Every saved record is on a replica of any quorum.
-    let check_quorum = async |mut trust_levels: BTreeMap<ReplicaId, DiskTrust>| {
-        let is_quorum = |trust_levels: &BTreeMap<_, DiskTrust>| {
+    let check_quorum = async |log: &ClaimingLog, mut trust_levels: BTreeMap<_, DiskTrust>| {
+        let is_quorum = |trust_levels: &BTreeMap<ReplicaId, DiskTrust>| {
             has_quorum(trust_levels.values().copied(), config.log_replicas.len(), false)
         };
-        if old_addresses.is_empty()
-            || is_quorum(&trust_levels)
-            || accept_loss_after.is_some_and(|position| position <= saved)
-        {
+        if old_addresses.is_empty() || is_quorum(&trust_levels) {
             return Ok(());
         }
+        let is_later_loss_accepted = accept_loss_after.is_some_and(|position| position <= saved);
         for (&id, (path, inode)) in &local_directories {
-            if let Some(log) = find_old_log(client, id, path, *inode).await {
-                if let Some(end) = log.end.filter(|end| *end > saved) {
-                    anyhow::bail!(
-                        "the old log replica's directory {} holds log up to position {end}, but this \
-                         log ends at {saved}; copy it again, or add --accept-loss-after {saved} to \
-                         drop the rest",
-                        path.display()
-                    );
-                }
-                trust_levels.insert(id, log.disk_trust);
+            let Some(old_log) = find_old_log(client, id, path, *inode).await else { continue };
+            if let Some(offline_log) = old_log.offline_log {
+                let name = format!("the old log replica's directory {}", path.display());
+                let (start, end) = (offline_log.get_start(), offline_log.get_end());
+                let compute_checksum = async |request: &ComputeLogChecksum| {
+                    Ok(Some(offline_log.compute_checksum(request.start, request.end).await?))
+                };
+                log.compare_with_old_log(&name, start..end, accept_loss_after, compute_checksum)
+                    .await?;
+                ensure!(
+                    end <= saved || is_later_loss_accepted,
+                    "{name} holds log up to position {end}, but this log ends at {saved}; copy it \
+                     again, or add --accept-loss-after {saved} to drop the rest"
+                );
             }
+            trust_levels.insert(id, old_log.disk_trust);
         }
         ensure!(
-            is_quorum(&trust_levels),
+            is_quorum(&trust_levels) || is_later_loss_accepted,
             "too few old log replicas answer, or have a readable directory on this host, so they may \
              hold saved log that is not archived; start them, or add --accept-loss-after {saved} if \
-             their logs end there, or to drop the rest"
+             this log was copied after their last append, or to drop every record that it lacks"
         );
         Ok(())
     };
     let states = contact_old_replicas(None).await?;
     check_old_log_ends(&states, saved)?;
+    compare_running_logs(&log, connector, &states, accept_loss_after).await?;
     let trust_levels =
         states.iter().filter_map(|(id, _, state)| Some((*id, state.get_disk_trust()?)));
-    check_quorum(trust_levels.collect()).await?;
+    check_quorum(&log, trust_levels.collect()).await?;
 
     let claim_id = Uuid::new_v4();
     archive.move_ownership(config, &lineage, claim_id).await?;
@@ -130,14 +139,14 @@ pub async fn claim_archive(
         let states = contact_old_replicas(Some(&fence)).await.context(incomplete)?;
         check_old_log_ends(&states, saved).context(stopped)?;
         for (id, address, state) in states {
-            let OldReplica::Running { is_fenced, disk_trust, .. } = state else { continue };
+            let OldReplica::Running { is_fenced, .. } = state else { continue };
             ensure!(
                 is_fenced || !is_overdue,
                 "the replica at {address} still serves, so {incomplete}"
             );
             if is_fenced {
                 fenced_count += 1;
-                fenced_replicas.insert(id, disk_trust);
+                fenced_replicas.insert(id, (id, address, state));
             }
         }
         if is_overdue || fenced_count == config.log_replicas.len() {
@@ -153,8 +162,17 @@ pub async fn claim_archive(
             check_old_log_end(address, log_end, saved).context(stopped)?;
         }
     }
-    check_quorum(fenced_replicas).await.context(incomplete)?;
-    let (archived, _) = check_archive_end(&archive, client, leader).await.context(incomplete)?;
+    // Until their fence, the old replicas may have appended at positions below `saved`.
+    let log =
+        ClaimingLog::compare_with_archive(&archive, client, leader).await.context(incomplete)?;
+    let states = Vec::from_iter(fenced_replicas.into_values());
+    compare_running_logs(&log, connector, &states, accept_loss_after).await.context(
+        "the claim is incomplete, and neither cluster serves; to keep the old replicas' log, run this \
+         command with the old cluster's file",
+    )?;
+    let trust_levels =
+        states.iter().filter_map(|(id, _, state)| Some((*id, state.get_disk_trust()?)));
+    check_quorum(&log, trust_levels.collect()).await.context(incomplete)?;
 
     // A replica that misses this learns the id from its peers. Earlier releases need none.
     let grant = &AnnounceArchiveClaim { claim_id: Some(claim_id), ..fence };
@@ -165,22 +183,33 @@ pub async fn claim_archive(
         }
     });
     join_all(calls).await.into_iter().reduce(Result::or).transpose().context(incomplete)?;
-    Ok(archived)
+    Ok(log.archived)
 }
 
-/// Returns the ends of the archived log and of the saved log, unless the former is later.
-async fn check_archive_end(
-    archive: &Archive,
-    client: &Client,
-    leader: ReplicaId,
-) -> anyhow::Result<(Position, Position)> {
-    let archived = archive.find_last_segment_end().await?;
-    let saved = client.call_replica(leader, &GetReplicaStatus {}).await?.saved;
-    ensure!(
-        archived <= saved,
-        "the archive holds log up to position {archived}, but this log ends at {saved}"
-    );
-    Ok((archived, saved))
+/// Fails unless `log` has the records of each running replica in `states`, up to `accept_loss_after`.
+async fn compare_running_logs(
+    log: &ClaimingLog<'_>,
+    connector: &Connector,
+    states: &[(ReplicaId, &String, OldReplica)],
+    accept_loss_after: Option<Position>,
+) -> anyhow::Result<()> {
+    for (id, address, state) in states {
+        let &OldReplica::Running { trimmed, log_end, .. } = state else { continue };
+        let request_checksum = async |request: &ComputeLogChecksum| {
+            let call = async {
+                connector.connect(address, Endpoint::LogReplica(*id)).await?.call(request).await
+            };
+            match timeout(CALL_TIMEOUT, call).await? {
+                // An earlier release lacks the method.
+                Err(TransportError::Service(ServiceError::Invalid { .. })) => Ok(None),
+                result => Ok(result?),
+            }
+        };
+        let name = format!("the old log replica at {address}");
+        log.compare_with_old_log(&name, trimmed..log_end, accept_loss_after, request_checksum)
+            .await?;
+    }
+    Ok(())
 }
 
 /// Fails if an old replica may have acknowledged log past `saved`.
@@ -234,6 +263,7 @@ async fn contact_old_replica(
         let status = connection.call(&GetReplicaStatus {}).await?;
         is_fenced |= status.problems.iter().any(|problem| problem.kind == "archive_diverged");
         Ok(OldReplica::Running {
+            trimmed: status.trimmed,
             log_end: status.log_end,
             is_fenced,
             disk_trust: status.disk_trust,

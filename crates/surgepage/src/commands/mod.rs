@@ -8,6 +8,7 @@ mod bench;
 mod certificates;
 mod check;
 mod check_config;
+mod claiming_log;
 mod clients;
 mod demo;
 mod dev;

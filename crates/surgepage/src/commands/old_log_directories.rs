@@ -5,15 +5,14 @@ use std::path::Path;
 
 use surgepage_client::Client;
 use surgepage_disk::DirectoryError;
-use surgepage_format::Position;
 use surgepage_log_server::{LogServerError, OfflineLog};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::{DiskTrust, GetReplicaStatus};
 
 /// What the directory of an old replica shows.
 pub struct OldLog {
-    /// The end of its log, unless it is now a disk of the claiming log.
-    pub end: Option<Position>,
+    /// Its log, unless it is now a disk of the claiming log.
+    pub offline_log: Option<OfflineLog>,
     pub disk_trust: DiskTrust,
 }
 
@@ -37,10 +36,10 @@ pub async fn find_old_log(
         *directory = is_old_directory(path).then(|| path.to_owned())?;
     }
     match OfflineLog::open(&config, id) {
-        Ok(log) => Some(OldLog { end: Some(log.get_end()), disk_trust: log.get_disk_trust() }),
+        Ok(log) => Some(OldLog { disk_trust: log.get_disk_trust(), offline_log: Some(log) }),
         Err(LogServerError::Directory(DirectoryError::Locked { .. })) if is_own_directory => {
             let status = client.call_replica(id, &GetReplicaStatus {}).await.ok()?;
-            Some(OldLog { end: None, disk_trust: status.disk_trust })
+            Some(OldLog { offline_log: None, disk_trust: status.disk_trust })
         }
         Err(_) => None,
     }

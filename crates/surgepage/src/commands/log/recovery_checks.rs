@@ -66,7 +66,8 @@ pub async fn check_archive(
         let batches = archive.read_segment(range).await?;
         let batches = batches.into_iter().filter(|batch| batch.get_end() > start);
         let checksum = compute_checksum(&Vec::from_iter(batches.map(|batch| batch.bytes)).concat());
-        let result = client.call_replica(survivor.id, &ComputeLogChecksum { start, end }).await;
+        let request = ComputeLogChecksum { start, end, is_byte_range: false };
+        let result = client.call_replica(survivor.id, &request).await;
         if let Err(ClientError::Service(ServiceError::Invalid { reason })) = &result {
             bail!(
                 "log replica {} cannot compare its log with the archive ({reason}); restart it \

@@ -3,14 +3,17 @@
 use std::fs;
 use std::time::Duration;
 
-use surgepage_client::{ClusterConfig, PageId};
+use surgepage_archive::Archive;
+use surgepage_client::{ClusterConfig, PageId, Position};
 use surgepage_local_cluster::ClusterLayout;
 
 use super::ownership::{
     assert_archive_continues, assert_refused, copy_data_directories, create_twin, remove_marks,
 };
-use super::{list_replicas, shorten_intervals, start_with_history, wait_for_replicas};
-use crate::harness::{TestCluster, encode_write, wait_until};
+use super::{
+    list_replicas, shorten_intervals, start_with_history, wait_for_replicas, wait_until_archived,
+};
+use crate::harness::{CommandOutput, TestCluster, encode_write, wait_until};
 
 const CONFLICT: &str = "belongs to the log replicas at";
 
@@ -103,6 +106,96 @@ async fn append_that_the_old_replicas_acknowledge_during_a_claim_is_kept() {
     original.run_command(&["archive", "claim"]).expect_success();
     start_as_owner(&original).await;
     assert_eq!(original.connect().get_saved_position().await.unwrap(), range.end);
+}
+
+fn set_upload_interval(cluster: &mut TestCluster, upload_interval: Duration) {
+    cluster
+        .update_config(|config| config.archive.as_mut().unwrap().upload_interval = upload_interval)
+        .unwrap();
+}
+
+async fn append_bytes(cluster: &TestCluster, bytes: &[u8]) -> Position {
+    // Until its last error has ended, a replica uploads without waiting for `upload_interval`.
+    wait_for_replicas(&cluster.connect(), "no replica has an archive error", |replica| {
+        replica.archive.as_ref().unwrap().error.is_none()
+    })
+    .await;
+    let writer = cluster.connect().open_writer().await.unwrap();
+    writer.append(encode_write(PageId::new(1, 0), 0, bytes)).await.unwrap().end
+}
+
+/// Runs `archive claim` with `options`, until it meets a leader that knows the saved log.
+async fn run_claim(cluster: &TestCluster, options: &[&str]) -> CommandOutput {
+    wait_for_replicas(&cluster.connect(), "the whole log is saved", |replica| {
+        replica.leader.is_some() && replica.saved == replica.log_end
+    })
+    .await;
+    wait_until("the command finds the leader", async || {
+        let output = cluster.run_command(&[&["archive", "claim"], options].concat());
+        (!output.stderr.contains("has no leader")).then_some(output)
+    })
+    .await
+}
+
+/// Returns a cluster and its copy, which are stopped and upload nothing, and the end of their log.
+/// Its last record is not archived.
+async fn create_copy_with_unarchived_log() -> (TestCluster, TestCluster, Position) {
+    let mut original = TestCluster::create(ClusterLayout::default(), shorten_intervals);
+    let mut copy = create_twin(&original);
+    set_upload_interval(&mut original, Duration::from_hours(1));
+    set_upload_interval(&mut copy, Duration::from_hours(1));
+    start_as_owner(&original).await;
+    let end = append_bytes(&original, b"shared").await;
+    wait_for_replicas(&original.connect(), "each has the record", |replica| replica.saved == end)
+        .await;
+    copy_data_directories(&original, &copy);
+    (original, copy, end)
+}
+
+#[tokio::test]
+async fn claim_is_refused_if_a_shorter_old_log_holds_other_records() {
+    let (original, mut copy, shared_end) = create_copy_with_unarchived_log().await;
+    start_as_owner(&original).await;
+    let original_end = append_bytes(&original, &[1; 500]).await;
+    original.kill_all();
+    remove_marks(&original);
+    assert_refused(&copy, CONFLICT).await;
+    let accept_loss = format!("--accept-loss-after={shared_end}");
+    run_claim(&copy, &[&accept_loss]).await.expect_success();
+    start_as_owner(&copy).await;
+    let copy_end = append_bytes(&copy, &[2; 100]).await;
+    assert!(copy_end < original_end);
+    assert_refused(&original, CONFLICT).await;
+
+    // The original's end is after the difference, so it does not accept that loss.
+    let accept_later_loss = format!("--accept-loss-after={original_end}");
+    for expected in ["the old log replica at", "the old log replica's directory"] {
+        for options in [&[][..], &[accept_later_loss.as_str()]] {
+            let output = run_claim(&original, options).await;
+            assert!(output.stderr.contains(expected), "{}", output.stderr);
+            output.expect_error(1, "holds other records");
+        }
+        copy.kill_all();
+    }
+
+    // The copy still owns the archive, and uploads its record.
+    set_upload_interval(&mut copy, Duration::from_millis(100));
+    start_as_owner(&copy).await;
+    wait_until_archived(&copy.connect(), copy_end).await;
+    run_claim(&original, &[&accept_loss]).await.expect_error(1, "the archive's log differs");
+    wait_until_archived(&copy.connect(), append_bytes(&copy, b"later").await).await;
+}
+
+#[tokio::test]
+async fn copy_with_the_unarchived_old_log_claims_without_accepting_a_loss() {
+    let (original, copy, end) = create_copy_with_unarchived_log().await;
+    start_as_owner(&original).await;
+    assert_refused(&copy, CONFLICT).await;
+    let archive = Archive::open(copy.get_config()).await.unwrap();
+    assert!(archive.find_last_segment_end().await.unwrap() < end);
+    run_claim(&copy, &[]).await.expect_success();
+    start_as_owner(&copy).await;
+    assert_eq!(copy.connect().get_saved_position().await.unwrap(), end);
 }
 
 #[tokio::test]
