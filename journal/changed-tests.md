@@ -33,6 +33,17 @@ Another model, which wrote none of these changes, judged them.
 | e3ecd7e, cleared statistics in `import_refuses_a_source_that_changes_or_is_incomplete` | As strict. No assertion changed, and `import_refuses_an_emptied_relation_file` covers the case with statistics. |
 | 1066793, a shared position in a store's comparison | **Had no test.** `comparison_of_a_migrated_store_does_not_wait_for_a_commit_for_each_shard` times out without the fix. |
 
+The same model read the tests that others changed after def0f19.
+
+| Change | Verdict |
+|---|---|
+| `running_replica_does_not_confirm_a_majority_that_has_moved_after_an_announced_move` | It checks the stored addresses and one refusal of each replica, in place of 60 s of refusals. As strict for the cause, since only a change of those addresses could end the refusal. |
+| `clone_of_the_only_replica_does_not_own_the_archive`, the claim of a stopped replica's archive, the unmounted archive of a survivor, and the witness on a missing mount | Stricter: most name the refusal and then run its remedy. The witness's remaining case keeps an expected-failure test. |
+| `old_process_of_a_replaced_only_replica_acknowledges_nothing` | As strict. It omits a command that now refuses, and that refusal has its own test. |
+| `stalled_promotion_replaces_a_primary_with_higher_capacity_settings` | Stricter: the promotion must succeed, with the replaced primary's rows. |
+| Claims that now pass `--accept-loss-after=0`; forced recoveries without an archive, or with a replaced page server | The behavior changed with a fix. Each new refusal has a test, and so has a claim without the option. |
+| The prepared sequence's repair; `status` after a restart with outdated addresses | As strict, and restored. |
+
 ## Tests that were weakened before 5d2b380
 
 | Commit | Now |
@@ -67,3 +78,10 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
   Ids can repeat only where saved log is lost within an epoch, which is the [known issue of older disks](bug-history-known-2-two-older-disks.md).
 - `idle_plaintext_connections_are_refused_before_descriptors_run_out` failed once, as the last result of a run that was then aborted and kept no output. **The cause is unknown.**
   It passed 24 runs on busy cores, and 30 with paused replicas.
+- `forced_recovery_needs_only_the_page_servers_of_the_shard_map` and `read_back_waits_for_the_rebuild_of_a_destroyed_only_copy` each failed in a run with randomly paused replicas.
+  Both found bugs, which are fixed: [a withheld shard map](bug-early-server-change-withholds-shard-map.md) and [a cancelled re-replication](bug-new-leader-cancels-rereplication.md).
+- `lease_that_fills_memory_ends` timed out once at a load of about 200. It needs about 170 batches at any speed, with three commits for each, and almost used up its 60 s on a log
+  disk with a delay of 60 ms. The failed run's log shows slow commits and no pushback. The limit is now 1,500 batches, fewer than 60 s allowed on an idle machine.
+- The test of an engine's binary assumed that its lost batch was not archived. A delay of 6 s made it fail, so it now unmounts the archive for that batch.
+- `start_that_fails_after_its_takeover_hides_nothing_of_a_later_stream_end` failed in 1 of 5 loaded runs, with a log that ended before the primary's shutdown. `stream_until_shutdown` took
+  any `streaming` connection for the stream, which first compares WAL on two others. It now waits for the connection that holds the slot.
