@@ -17,7 +17,6 @@ Two other designs were rejected. A worker that exits on every SIGTERM drops the 
 **Test.** `signals::shutdown_ends_a_worker_with_a_pending_sigterm` and
 `metadata::start_and_promotion::sigterm_to_the_postmaster_too_during_a_start_keeps_unlogged_tables`.
 
-**Limit.** From reading: the first primary after a move from a stock server still loses that server's unlogged tables if its postmaster gets a
-signal between its first WAL record and its opening. It has not logged the restored BRIN pages by then, and a snapshot would prevent their repair.
+The first start after a move needed another fix (bug-t12pg-sigterm-in-first-start-loses-unlogged-tables.md).
 
 **Cost.** None.

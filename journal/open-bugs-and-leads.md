@@ -55,7 +55,6 @@ Most come from reading the fixes, and none has an expected-failure test.
 - A clone of a whole machine that has a quorum's directories passes for the old replicas in `archive claim`.
 - A page server or replica of an earlier release can still write lost records to the archive after a forced recovery.
 - If both copies of a compute primary's last metadata manifest are deleted, the archive is as after a crash, so unlogged tables are empty.
-- The first primary after a move loses the stock server's unlogged tables if its postmaster is signalled between its first WAL record and its opening.
 - A stalled promotion exits if a newer primary has more transactions or locks than its node can hold.
 - After a forced recovery, a late snapshot of `end-stream`, or in the format of 0.1.0, is not recognized as lost WAL's.
 - After a forced recovery from a replica with unsaved WAL, a restore uses a snapshot of the replaced WAL until a compute node has started.

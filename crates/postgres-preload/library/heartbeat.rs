@@ -19,7 +19,7 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
     let shared = get_shared_state();
     reader_xmin::register_process();
     let mut was_primary = false;
-    run_worker_loop(|| {
+    let mut run_step = || {
         let phase = get_server_phase();
         let replayed = postgres::GetXLogReplayRecPtr(None);
         if phase == ServerPhase::Primary {
@@ -55,9 +55,14 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
             ServerPhase::Starting | ServerPhase::TakingOver => START_INTERVAL,
             ServerPhase::Standby | ServerPhase::Primary => INTERVAL,
         }
-    });
+    };
+    run_worker_loop(&mut run_step);
     // The server is shutting down, so it runs no more queries.
     shared.has_reader_xmin.store(true, SeqCst);
+    if crate::restored_pages::wait_for_first_start() {
+        // The agent archives this shutdown only after a heartbeat with `ServerPhase::Primary`.
+        run_step();
+    }
     if !postgres::RecoveryInProgress() {
         crate::restored_pages::log_restored_pages();
         crate::takeover_repair::log_repaired_pages();

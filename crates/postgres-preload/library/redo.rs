@@ -63,6 +63,9 @@ pub fn keep_timeline() {
 /// after it, to reset unlogged relations.
 pub fn handle_end_of_redo(directory: &str) {
     static HAS_ENDED: AtomicBool = AtomicBool::new(false);
+    if cfg!(feature = "test-hooks") && directory == "base" && postgres::is_startup_process() {
+        crate::server_state::pause_for_test();
+    }
     if directory == "base"
         && postgres::is_startup_process()
         && postgres::GetXLogReplayRecPtr(None) != 0

@@ -8,10 +8,11 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::descriptor::Segment;
 use crate::libc::SparseFile;
+use crate::message::REPAIR_START_PATH;
 use crate::overlay::AlignedPage;
 use crate::postgres::{self, BufferTag};
 use crate::retention::{
@@ -37,6 +38,26 @@ pub fn log_restored_pages() {
         visit_local_files(log_file);
     }
     get_shared_state().has_logged_restored_pages.store(true, SeqCst);
+}
+
+/// Runs in the heartbeat worker at a shutdown. A startup process without WAL to replay ignores the
+/// request, and a shutdown checkpoint follows. If the snapshot is a stock server's, this waits for
+/// that process. Returns whether the worker can log the pages, and has not yet.
+pub fn wait_for_first_start() -> bool {
+    /// Ends the wait if the startup process has failed.
+    const TIMEOUT: Duration = Duration::from_secs(60);
+    if !Path::new(REPAIR_START_PATH).exists() {
+        return false;
+    }
+    let start_time = Instant::now();
+    while postgres::RecoveryInProgress()
+        && postgres::GetXLogReplayRecPtr(None) == 0
+        && PostmasterIsAliveInternal()
+        && start_time.elapsed() < TIMEOUT
+    {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    are_pages_pending()
 }
 
 pub fn wait_for_restored_pages() -> io::Result<()> {

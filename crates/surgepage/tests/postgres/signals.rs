@@ -1,12 +1,16 @@
 //! Signals that reach PostgreSQL's processes without passing through the agent.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use surgepage_postgres_process::Installation;
 
-use crate::harness::{Session, TestDatabase, wait_until, wait_until_true};
+use crate::harness::{ChildGuard, Session, TestDatabase, wait_until, wait_until_true};
+use crate::incomplete_wal::{COPY_QUERY, COPY_RESULT, COPY_SCRIPT};
+use crate::stream_end::{import_server, start_stream, stop_stream};
 
 /// Returns the value of `field` in the status of the process, or `None` if there is no process.
 fn read_status_field(process_id: Pid, field: &str) -> Option<String> {
@@ -87,5 +91,42 @@ fn killed_postmaster_leaves_no_process() -> Result<()> {
     fs::remove_file(primary.get_data_directory().join("postmaster.pid"))?;
     primary.restart(database.create_command("start"))?;
     assert_eq!(primary.endpoint.run_sql("table t")?, "7");
+    Ok(())
+}
+
+/// The postmaster signals the heartbeat worker before that can log the restored BRIN pages.
+#[test]
+fn sigterm_during_the_first_start_keeps_the_stock_servers_files() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql(&format!("create unlogged table t as select 7; {COPY_SCRIPT}"))?;
+    server.stop()?;
+    stop_stream(stream)?;
+
+    let directory = tempfile::tempdir()?;
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
+    let [node_directory, pause_path, log_path] =
+        ["node", "pause", "log"].map(|name| directory.path().join(name));
+    fs::write(&pause_path, "")?;
+    let mut command = database.create_command("start");
+    command.args(["--listen", "", "-clog_min_messages=debug1", "--dir"]).arg(&node_directory);
+    command.env("SURGEPAGE_TEST_PAUSE_FILE", &pause_path).stderr(fs::File::create(&log_path)?);
+    let mut agent = ChildGuard::spawn(&mut command)?;
+    let wait_for_message =
+        |text: &str| wait_until(text, || Ok(fs::read_to_string(&log_path)?.contains(text)));
+    wait_for_message("database system was shut down")?;
+    let pid_file = fs::read_to_string(node_directory.join("data/postmaster.pid"))?;
+    let postmaster_id = pid_file.lines().next().unwrap_or_default().parse()?;
+    for process_id in [agent.0.id().cast_signed(), postmaster_id] {
+        kill(Pid::from_raw(process_id), Signal::SIGTERM)?;
+    }
+    wait_for_message("from PM_STOP_BACKENDS to PM_WAIT_BACKENDS")?;
+    fs::remove_file(pause_path)?;
+    assert!(agent.0.wait()?.success(), "{}", fs::read_to_string(&log_path)?);
+
+    let primary = database.start_node(&[])?;
+    assert_eq!(primary.endpoint.run_sql("table t")?, "7");
+    assert_eq!(primary.endpoint.run_sql(COPY_QUERY)?, COPY_RESULT);
     Ok(())
 }

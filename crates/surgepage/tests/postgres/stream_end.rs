@@ -19,7 +19,7 @@ use crate::takeover::promote_node;
 
 const UNKNOWN_END: &str = "not known to have shut down";
 
-fn import_server(
+pub fn import_server(
     installation: &Installation,
     settings: &[&str],
 ) -> Result<(TemporaryServer, TestDatabase)> {
@@ -30,7 +30,7 @@ fn import_server(
     Ok((server, database))
 }
 
-fn start_stream(database: &TestDatabase, server: &mut TemporaryServer) -> Result<ChildGuard> {
+pub fn start_stream(database: &TestDatabase, server: &mut TemporaryServer) -> Result<ChildGuard> {
     server.start()?;
     let stream = ChildGuard::spawn(&mut create_stream_command(database, &server.endpoint))?;
     wait_until_true(
@@ -40,7 +40,7 @@ fn start_stream(database: &TestDatabase, server: &mut TemporaryServer) -> Result
     Ok(stream)
 }
 
-fn stop_stream(mut stream: ChildGuard) -> Result<()> {
+pub fn stop_stream(mut stream: ChildGuard) -> Result<()> {
     kill(Pid::from_raw(stream.0.id().cast_signed()), Signal::SIGTERM)?;
     anyhow::ensure!(stream.0.wait()?.success(), "the stream has failed");
     Ok(())
