@@ -109,4 +109,14 @@ mod tests {
         sleep(Duration::from_secs(1)).await;
         assert_eq!(limit.make_room(OUTPUT_BYTES), 1);
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a slow link leaves no room")]
+    async fn slow_link_leaves_room_for_a_small_batch_of_another_subscriber() {
+        let (limit, connection, _peer) = block_connection(true).await;
+        // A replica lets one batch exceed the room.
+        connection.sender.send_parts([Bytes::from(vec![0; OUTPUT_BYTES])]);
+        sleep(DELIVERY_TIMEOUT / 2).await;
+        assert!(limit.make_room(30) > 0, "known issue: a slow link leaves no room for 30 bytes");
+    }
 }
