@@ -14,7 +14,7 @@ const RECORD_FILE: &str = "archive.toml";
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct OwnershipRecord {
-    /// The archive's URL, to which `conflict` and a relocation apply.
+    /// The archive's URL, to which `conflict` applies.
     url: Option<String>,
     /// Whether the directory has served nothing since it was empty.
     pub is_new: bool,
@@ -66,14 +66,19 @@ pub(super) fn load_record(handle: &LogHandle) -> OwnershipRecord {
     // A full disk must not prevent a start.
     let _ = update_record(handle, |record| {
         record.is_new = (record.is_new || is_empty) && url.is_some();
-        // Another URL may lead to the same archive. Only a copy or a refused replica starts afresh there.
-        let is_outdated = record.url != url
-            && (url.is_none() || record.conflict.is_some() || record.is_relocated(handle));
+        // Another URL may lead to the same archive. Only a copy or a refused replica loses its membership.
+        let is_relocated = url.is_some() && record.is_relocated(handle);
+        let is_outdated =
+            record.url != url && (url.is_none() || record.conflict.is_some() || is_relocated);
         if is_outdated || record.member_directory != directory {
             (record.member_directory, record.inherited_archive_id) = (None, None);
         }
         if is_outdated {
-            (record.addresses, record.conflict) = (Vec::new(), None);
+            record.conflict = None;
+            // A relocated replica serves only once the archive at `url` has accepted it.
+            if !is_relocated {
+                record.addresses.clear();
+            }
         }
         record.url = url;
         record.was_relocated = record.is_relocated(handle);

@@ -268,8 +268,25 @@ async fn replica_that_stays_does_not_confirm_a_majority_that_has_moved_at_once()
     check_unannounced_majority(2).await;
 }
 
+#[tokio::test]
+async fn replicas_that_move_at_once_serve_nothing_until_a_new_archive_url_is_checked() {
+    let (mut cluster, _ports) = check_unannounced_majority(3).await;
+    cluster.kill_all();
+    let url = format!("file://{}", cluster.directory.path().join("other-mount").display());
+    cluster.update_config(|config| config.archive.as_mut().unwrap().url = url).unwrap();
+    cluster.start_all().unwrap();
+    wait_for_archive_problem(&cluster, "archive_unverified").await;
+
+    // A copy gets its own archive in this way.
+    wait_until("the archive is created", async || {
+        (cluster.run_command(&["archive", "create"]).exit_code == Some(0)).then_some(())
+    })
+    .await;
+    wait_until_archived(&cluster.connect(), append_batch(&cluster).await).await;
+}
+
 /// Waits for the result of the owner check of the replica `id`, and returns whether it passed.
-async fn wait_for_owner_check(cluster: &TestCluster, id: ReplicaId) -> bool {
+pub(super) async fn wait_for_owner_check(cluster: &TestCluster, id: ReplicaId) -> bool {
     wait_until("the replica has checked the archive's owner", async || {
         let status = cluster.connect().call_replica(id, &GetReplicaStatus {}).await.ok()?;
         let is_owner = status.archive.as_ref()?.archive_id.is_some();
