@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::UNIX_EPOCH;
 
@@ -26,6 +27,8 @@ pub(crate) struct AddressTable {
     has_discarded_moves: bool,
     /// The log replica that this process runs, if any.
     own_replica: OnceLock<ReplicaId>,
+    /// Whether [`Client::ignore_replica_moves`] has been called.
+    should_ignore_moves: AtomicBool,
     /// Where the table is stored. The lock orders the writes.
     path: Option<Mutex<PathBuf>>,
 }
@@ -40,8 +43,8 @@ struct Entry {
     /// retired address, but has other page servers. So an edit of them all discards the entry too.
     #[serde(default)]
     server_addresses: BTreeSet<String>,
-    /// Whether this process has found `configured_address` edited.
-    #[serde(skip)]
+    /// Whether `configured_address` was edited, and no node has listed a move to it since.
+    #[serde(default)]
     is_edited: bool,
 }
 
@@ -72,8 +75,10 @@ impl AddressTable {
                 replica,
                 configured_address: address.clone(),
                 server_addresses: server_addresses.clone(),
-                is_edited: stored_entry.is_none()
-                    && stored_entries.iter().any(|entry| entry.replica.id == id),
+                is_edited: match stored_entry {
+                    Some(entry) => entry.is_edited && entry.configured_address == *address,
+                    None => stored_entries.iter().any(|entry| entry.replica.id == id),
+                },
             }
         });
         let entries: Vec<Entry> = entries.collect();
@@ -94,6 +99,7 @@ impl AddressTable {
             stored_version: stored_version.unwrap_or(0),
             has_discarded_moves,
             own_replica: OnceLock::new(),
+            should_ignore_moves: AtomicBool::new(false),
             path: path.map(Mutex::new),
         };
         // Otherwise a return to the previous address would not count as an edit.
@@ -132,6 +138,9 @@ impl AddressTable {
     /// Adopts the newer ones of `replicas`, which another node has listed. A log replica ignores a
     /// majority that has moved at once, because their old processes may still form a majority too.
     pub fn merge_replicas(self: &Arc<Self>, replicas: &[MovedReplica]) {
+        if self.should_ignore_moves.load(Relaxed) {
+            return;
+        }
         let mut replicas = replicas.to_vec();
         if self.own_replica.get().is_some() {
             let ids = self.list_unannounced_moves(&replicas);
@@ -169,6 +178,16 @@ impl AddressTable {
         }
     }
 
+    /// Gives every replica its configured address, with the version that follows `previous_version`.
+    fn adopt_configured_addresses(self: &Arc<Self>, previous_version: u64) {
+        let replicas = Vec::from_iter(self.lock_entries().iter().map(|entry| MovedReplica {
+            id: entry.replica.id,
+            address: entry.configured_address.clone(),
+            version: previous_version.saturating_add(1),
+        }));
+        self.adopt_replicas(&replicas)
+    }
+
     /// Returns the versions for a move of the replica `id` that follows every known one.
     pub fn choose_move_versions(&self, id: ReplicaId) -> MoveVersions {
         // The clock orders this move after one that only other nodes know.
@@ -197,7 +216,9 @@ impl AddressTable {
     /// Returns whether an entry has changed.
     fn update_entries(&self, replicas: &[MovedReplica]) -> bool {
         let mut has_changed = false;
-        for Entry { replica: known, .. } in self.lock_entries().iter_mut() {
+        for Entry { replica: known, configured_address, is_edited, .. } in
+            self.lock_entries().iter_mut()
+        {
             let Some(newer) =
                 replicas.iter().find(|other| other.id == known.id && other.version > known.version)
             else {
@@ -207,6 +228,7 @@ impl AddressTable {
                 tracing::debug!(replica = %newer.id, newer.address, "a log replica has moved");
                 self.current_addresses[&newer.id].send_replace(newer.address.clone());
             }
+            *is_edited &= newer.address != *configured_address;
             (*known, has_changed) = (newer.clone(), true);
         }
         has_changed
@@ -231,14 +253,25 @@ impl Client {
     pub fn publish_configured_addresses(&self) {
         let table = &self.shared.log_service.knowledge.addresses;
         if table.stored_version > 0 {
-            let version = table.stored_version.saturating_add(1);
-            let replicas = self.get_config().log_replicas.iter().map(|replica| MovedReplica {
-                id: replica.id,
-                address: replica.address.clone(),
-                version,
-            });
-            table.adopt_replicas(&Vec::from_iter(replicas))
+            table.adopt_configured_addresses(table.stored_version)
         }
+    }
+
+    /// Like [`Self::publish_configured_addresses`], for moves that other nodes have listed since the
+    /// start. It does nothing while the client uses the configured addresses.
+    pub fn supersede_learned_moves(&self) {
+        let table = &self.shared.log_service.knowledge.addresses;
+        let has_other_address = (table.lock_entries().iter())
+            .any(|entry| entry.replica.address != entry.configured_address);
+        if has_other_address {
+            let versions = table.list_moved_replicas().into_iter().map(|replica| replica.version);
+            table.adopt_configured_addresses(versions.fold(table.stored_version, u64::max))
+        }
+    }
+
+    /// Keeps this client at the configured addresses of the replicas. Call it before any request.
+    pub fn ignore_replica_moves(&self) {
+        self.shared.log_service.knowledge.addresses.should_ignore_moves.store(true, Relaxed);
     }
 
     /// Returns whether the state directory had moves of replicas from a configuration with none of
@@ -332,5 +365,25 @@ mod tests {
         let table = open_replica_table(directory.path(), third);
         assert_eq!(merge_moves(&table, second, [1, 2, 0]), second);
         assert_eq!(merge_moves(&table, third, [3; 3]), third);
+    }
+
+    #[test]
+    fn edit_outlasts_a_restart_until_its_addresses_are_published() {
+        let (earlier, edited, later) = (["d", "e", "c"], ["f", "g", "c"], ["h", "i", "c"]);
+        let directory = tempfile::tempdir().unwrap();
+        // The drop of each runtime waits for the table's writes.
+        let restart_and_merge = |configured, listed, versions| {
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let _guard = runtime.enter();
+            let table = open_replica_table(directory.path(), configured);
+            table.merge_replicas(&list_moves(listed, versions));
+            table.store_entries().unwrap();
+            Vec::from_iter(table.current_addresses.values().map(|sender| sender.borrow().clone()))
+        };
+        assert_eq!(restart_and_merge(earlier, earlier, [1, 2, 0]), earlier);
+        assert_eq!(restart_and_merge(edited, earlier, [1, 2, 0]), earlier);
+        assert_eq!(restart_and_merge(edited, edited, [3; 3]), edited);
+        assert_eq!(restart_and_merge(edited, later, [4, 5, 3]), later);
+        assert_eq!(restart_and_merge(edited, edited, [6; 3]), later);
     }
 }

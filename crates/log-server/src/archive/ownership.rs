@@ -244,6 +244,12 @@ pub(crate) async fn announce_claim(
 pub(super) fn apply_claim(handle: &LogHandle, request: AnnounceArchiveClaim) -> io::Result<()> {
     let AnnounceArchiveClaim { archive_id, claim_id, owner_addresses } = request;
     if claim_id.is_some() {
+        let record = handle.0.archive.record.borrow().clone();
+        let addresses = handle.get_config().log_replicas.iter().map(|replica| &replica.address);
+        // The page servers may have led this replica to its peers' former addresses.
+        if (record.was_relocated || record.is_new) && addresses.eq(&owner_addresses) {
+            handle.0.client.supersede_learned_moves();
+        }
         update_record(handle, |record| record.claim_id = claim_id)
     } else if handle.0.archive.record.borrow().archive_id.is_none_or(|id| id == archive_id) {
         record_conflict(handle, ArchiveError::OtherReplicas { owner_addresses }.to_string())

@@ -7,7 +7,7 @@ use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::control::log::ReplicaStatus;
 
 use super::archive_claim::claim_archive;
-use super::log::find_surviving_log_start;
+use super::log::{announce_claimed_address, find_surviving_log_start};
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::transfer::has_atomic_batches;
 
@@ -101,10 +101,13 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         }
         Action::Claim { are_old_replicas_stopped, accept_loss_after, .. } => {
             let client = common.client.create_client()?;
+            // The claim is for the configured addresses, and other nodes may list earlier ones.
+            client.ignore_replica_moves();
             let leader = find_leader(&client).await?.id;
             let archived =
                 claim_archive(config, &client, leader, are_old_replicas_stopped, accept_loss_after)
                     .await?;
+            announce_claimed_address(&common.client.create_client()?).await;
             common.output.print(&archived, |archived| {
                 format!("this cluster continues the archive from position {archived}")
             })

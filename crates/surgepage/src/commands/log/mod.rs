@@ -6,6 +6,7 @@ mod recovery_checks;
 mod replace_replica;
 
 pub use force_recover::find_surviving_log_start;
+pub use replace_replica::announce_claimed_address;
 
 /// Print the log, or replace lost log replicas
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
 use surgepage_client::{Client, ClientError, Endpoint};
-use surgepage_protocol::control::discovery::{GetLogView, MAX_POLL_INTERVAL};
+use surgepage_protocol::control::discovery::{GetLogView, MAX_POLL_INTERVAL, MovedReplica};
 use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError, WorkerId};
 
@@ -34,9 +34,38 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, replica) = (arguments.client.create_client()?, ReplicaId(arguments.id));
-    let config = client.get_config();
-    let node = config.find_node(NodeId::LogReplica(replica)).map_err(UsageError)?;
+    let address =
+        client.get_config().find_node(NodeId::LogReplica(replica)).map_err(UsageError)?.address;
     client.discover_replicas().await;
+    let (endpoints, _) = fetch_moves(&client, replica).await;
+    let request = client.build_replica_move(replica, address.to_owned());
+    send_move(&client, endpoints, &request, arguments.is_old_replica_stopped).await?;
+    arguments.output.print(&json!({"replica": replica, "address": request.address}), |_| {
+        format!("Nodes and clients now connect to log replica {replica} at {}.", request.address)
+    })
+}
+
+/// Supersedes an earlier move of a cluster's only replica after `archive claim`. The page servers
+/// that list such a move have no other replica from which to learn the claimed address.
+pub async fn announce_claimed_address(client: &Client) {
+    let [replica] = &client.get_config().log_replicas[..] else { return };
+    let (endpoints, moves) = fetch_moves(client, replica.id).await;
+    if moves.iter().all(|moved| moved.address == replica.address) {
+        return;
+    }
+    let request = client.build_replica_move(replica.id, replica.address.clone());
+    if let Err(error) = send_move(client, endpoints, &request, false).await {
+        eprintln!(
+            "the page servers list a former address of the log replica: {error:#}; then run \
+             `surgepage log replace-replica --id {}`",
+            replica.id
+        );
+    }
+}
+
+/// Returns the nodes that store a move of `replica`, and the moves that they list. `client` adopts those.
+async fn fetch_moves(client: &Client, replica: ReplicaId) -> (Vec<Endpoint>, Vec<MovedReplica>) {
+    let config = client.get_config();
     let peers = config.log_replicas.iter().filter(|peer| peer.id != replica);
     let mut endpoints: Vec<_> = peers.map(|peer| Endpoint::LogReplica(peer.id)).collect();
     if endpoints.is_empty() {
@@ -44,15 +73,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         endpoints.extend(workers.map(Endpoint::Worker));
     }
     let views = endpoints.iter().map(|endpoint| client.call_endpoint(*endpoint, &GetLogView {}));
+    let mut moves = Vec::new();
     for view in join_all(views).await.into_iter().flatten() {
         client.merge_moved_replicas(&view.moved_replicas);
+        moves.extend(view.moved_replicas);
     }
-    let request = client.build_replica_move(replica, node.address.to_owned());
+    (endpoints, moves)
+}
+
+/// Makes `endpoints` store `request`, and waits until the address has spread.
+async fn send_move(
+    client: &Client,
+    endpoints: Vec<Endpoint>,
+    request: &SetReplicaAddress,
+    is_old_replica_stopped: bool,
+) -> anyhow::Result<()> {
     let mut is_accepted = false;
-    for endpoint in
-        probe_move(&client, endpoints, &request, arguments.is_old_replica_stopped).await?
-    {
-        match client.call_endpoint(endpoint, &request).await {
+    for endpoint in probe_move(client, endpoints, request, is_old_replica_stopped).await? {
+        match client.call_endpoint(endpoint, request).await {
             Ok(()) => is_accepted = true,
             Err(error) if is_accepted || error.is_retryable() => {
                 report_missed_node(endpoint, &error)
@@ -66,9 +104,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     // Everyone polls during this time, so no later move cuts anyone off from the log.
     tokio::time::sleep(MAX_POLL_INTERVAL * 3 / 2).await;
-    arguments.output.print(&json!({"replica": replica, "address": request.address}), |_| {
-        format!("Nodes and clients now connect to log replica {replica} at {}.", request.address)
-    })
+    Ok(())
 }
 
 /// Fails if one of `endpoints` would refuse `request`. Returns those that answer, in the order in

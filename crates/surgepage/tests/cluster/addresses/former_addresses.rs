@@ -5,9 +5,12 @@ use std::time::Duration;
 use surgepage_client::{ClusterConfig, PageId, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::GetShardMap;
 
-use super::replacement::{publish_address, wait_for_stored_address};
+use super::archive_owner::wait_for_owner_check;
+use super::replacement::{claim_archive, publish_address, wait_for_stored_address};
+use crate::archive::wait_until_archived;
 use crate::damage::backup::copy_path;
 use crate::harness::{TestCluster, encode_write, wait_until};
 
@@ -101,4 +104,74 @@ async fn page_servers_follow_replicas_that_return_to_their_former_addresses() {
     let page =
         result.expect("known issue: the page servers keep the replicas' abandoned addresses");
     assert!(page.unwrap().starts_with(b"returned"));
+}
+
+/// Waits until the replica `id` lists a move to the address of each of `ports`.
+async fn wait_for_listed_moves(cluster: &TestCluster, id: ReplicaId, ports: &[PortReservation]) {
+    wait_until("the replica lists the moves", async || {
+        let view = cluster.connect().call_replica(id, &GetLogView {}).await.ok()?;
+        let addresses = Vec::from_iter(view.moved_replicas.into_iter().map(|moved| moved.address));
+        ports.iter().all(|port| addresses.contains(&port.get_address())).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn replica_that_stays_follows_a_claim_after_earlier_moves() {
+    let [first_ports, second_ports] =
+        [(); 2].map(|()| [(); 2].map(|()| PortReservation::acquire().unwrap()));
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), super::shorten_intervals).await;
+    append_text(&cluster, b"first").await;
+    let (id, nodes) = (ReplicaId(2), cluster.list_nodes());
+    assert!(wait_for_owner_check(&cluster, id).await);
+    for (peer, port) in (0..).map(ReplicaId).zip(&first_ports) {
+        move_replica(&mut cluster, peer, port).await;
+        assert!(wait_for_owner_check(&cluster, peer).await);
+    }
+    nodes[..3].iter().for_each(|node| cluster.kill(*node));
+    for (node, port) in nodes.iter().zip(&second_ports) {
+        cluster.set_address(*node, &port.get_address(), None);
+    }
+    // The page servers keep running, and list the earlier moves.
+    cluster.start(nodes[2]).unwrap();
+    wait_for_listed_moves(&cluster, id, &first_ports).await;
+
+    // The claim is repeated, because it does not wait for every replica.
+    cluster.start_all().unwrap();
+    wait_until("replica 2 has the claimed addresses", async || {
+        cluster.run_command(&["archive", "claim", "--accept-loss-after=0"]);
+        let view = cluster.connect().call_replica(id, &GetLogView {}).await.ok()?;
+        (view.moved_replicas.first()?.address == second_ports[0].get_address()).then_some(())
+    })
+    .await;
+    wait_for_listed_moves(&cluster, id, &second_ports).await;
+    wait_until("the replicas serve", async || {
+        cluster.run_command(&["ok-to-stop", "log-replica:0"]).exit_code.filter(|code| *code == 0)
+    })
+    .await;
+    cluster.kill(nodes[0]);
+    append_text(&cluster, b"second").await;
+}
+
+#[tokio::test]
+async fn only_replica_claims_the_archive_after_an_earlier_move() {
+    let [first_port, second_port] = [(); 2].map(|()| PortReservation::acquire().unwrap());
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let mut cluster = TestCluster::start_with(layout, super::shorten_intervals).await;
+    let (id, node) = (ReplicaId(0), NodeId::LogReplica(ReplicaId(0)));
+    wait_until_archived(&cluster.connect(), append_text(&cluster, b"first").await).await;
+    cluster.kill(node);
+    cluster.set_address(node, &first_port.get_address(), None);
+    publish_address(&cluster, node);
+    cluster.start(node).unwrap();
+    assert!(wait_for_owner_check(&cluster, id).await);
+
+    // The page servers keep running, and list `first_port`.
+    cluster.kill(node);
+    cluster.set_address(node, &second_port.get_address(), None);
+    claim_archive(&cluster).await;
+    let end = append_text(&cluster, b"claimed").await;
+    let page = cluster.connect().get_page(PAGE, end).await.unwrap().unwrap();
+    assert!(page.starts_with(b"claimed"));
 }
