@@ -1,5 +1,7 @@
 //! Batches with more pages than a worker could index if they were new.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use surgepage_format::{Page, RecordError, RecordSink, RecordTraits, RedoError};
 use surgepage_protocol::control::log::OpenWriter;
 use surgepage_protocol::control::progress::MemoryHeadroom;
@@ -98,8 +100,12 @@ fn queued_batch_is_measured_again_after_a_truncation() {
     assert!(matches!(reply, Some(Err(ServiceError::Pushback { .. }))), "{reply:?}");
 }
 
-/// Each byte changes one page of a file of its own.
-struct CompactFormat;
+/// Each byte changes one page of a file of its own, and as many following pages as its value.
+#[derive(Default)]
+struct CompactFormat {
+    /// The most page records that one split has produced.
+    max_record_count: AtomicU64,
+}
 
 impl RecordFormat for CompactFormat {
     fn split_batch(
@@ -108,9 +114,14 @@ impl RecordFormat for CompactFormat {
         batch: &[u8],
         sink: &mut dyn RecordSink,
     ) -> Result<(), RecordError> {
-        for offset in 1..=batch.len() as u64 {
-            sink.push_record(PageId::new(offset.into(), 0), start + offset, &[&[1]]);
+        let mut record_count = 0;
+        for (offset, last_block) in (1u64..).zip(batch) {
+            for block in 0..=u32::from(*last_block) {
+                sink.push_record(PageId::new(offset.into(), block), start + offset, &[&[1]]);
+                record_count += 1;
+            }
         }
+        self.max_record_count.fetch_max(record_count, Relaxed);
         Ok(())
     }
 
@@ -132,10 +143,25 @@ impl RecordFormat for CompactFormat {
 #[test]
 fn short_batch_of_a_compact_format_is_saved_only_if_it_fits() {
     for (page_count, is_saved) in [(2000, true), (3000, false)] {
-        let replica = recover_replica_with_format(0, 1, Arc::new(CompactFormat), |_| {});
+        let replica = recover_replica_with_format(0, 1, Arc::new(CompactFormat::default()), |_| {});
         let (mut replica, append) = elect_leader(replica);
         let append = Append { batch: vec![0; page_count].into(), ..append };
         let (_, reply) = resend_append(&mut replica, &append, Some(1_200_000)).unwrap();
         assert_eq!(reply.is_ok(), is_saved, "{page_count} pages: {reply:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the leader splits an oversized batch to its end")]
+fn leader_stops_splitting_range_records_that_exceed_the_index() {
+    let format = Arc::new(CompactFormat::default());
+    let replica = recover_replica_with_format(0, 1, format.clone(), |_| {});
+    let (mut replica, append) = elect_leader(replica);
+    let append = Append { batch: vec![u8::MAX; 200].into(), ..append };
+    let (_, reply) = resend_append(&mut replica, &append, Some(1_200_000)).unwrap();
+    assert!(reply.is_err(), "{reply:?}");
+    assert!(
+        format.max_record_count.load(Relaxed) < 200 * 256,
+        "known issue: the leader splits an oversized batch to its end"
+    );
 }
