@@ -129,3 +129,66 @@ impl Drop for BacklogShare {
         self.limit.lock_table().remove_backlog(self.wait_number);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    use bytes::Bytes;
+    use socket2::{SockFilter, SockRef};
+    use surgepage_protocol::control::node::PeerKind;
+    use tokio::task::{spawn_blocking, yield_now};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::Connection;
+    use crate::stream::Stream;
+
+    const OUTPUT_BYTES: usize = 4 << 20;
+
+    /// Returns a blocked connection whose output takes all room of the limit, and its peer.
+    async fn block_connection(drops_packets: bool) -> (Arc<BacklogLimit>, Connection, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        SockRef::from(&listener).set_recv_buffer_size(8 << 10).unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (peer, _) = listener.accept().unwrap();
+        if drops_packets {
+            let drop_packet = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+            SockRef::from(&peer).attach_filter(&[drop_packet]).unwrap();
+        }
+        socket.set_nonblocking(true).unwrap();
+        let stream = Stream::without_tls(socket.try_into().unwrap());
+        let connection = Connection::new(stream, None, PeerKind::LogReplicas);
+        let limit = BacklogLimit::new(2 * OUTPUT_BYTES);
+        connection.limit_backlog(limit.clone()).unwrap();
+        connection.sender.count_queued_output();
+        connection.sender.send_parts([Bytes::from(vec![0; OUTPUT_BYTES])]);
+        while connection.sender.get_send_window() > 0 {
+            yield_now().await;
+        }
+        (limit, connection, peer)
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a slow reader is reset")]
+    async fn slow_reader_keeps_its_room() {
+        let (limit, _connection, mut peer) = block_connection(false).await;
+        for _ in 0..20 {
+            // The paused clock does not advance during a blocking task.
+            let read = spawn_blocking(move || peer.read_exact(&mut [0; 64 << 10]).map(|()| peer));
+            peer = read.await.unwrap().unwrap();
+            sleep(Duration::from_millis(300)).await;
+            assert_eq!(limit.make_room(OUTPUT_BYTES), 0, "known issue: a slow reader is reset");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_link_leaves_room_for_a_small_batch_of_another_subscriber() {
+        let (limit, connection, _peer) = block_connection(true).await;
+        // A replica lets one batch exceed the room.
+        connection.sender.send_parts([Bytes::from(vec![0; OUTPUT_BYTES])]);
+        sleep(5 * STALL_TIME).await;
+        assert!(limit.make_room(30) > 0, "there is no room for 30 bytes");
+    }
+}

@@ -13,7 +13,6 @@ mod batch;
 mod connection;
 mod connector;
 mod credential;
-mod delivery;
 mod descriptors;
 mod error;
 pub mod fault;

@@ -5,7 +5,6 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use surgepage_protocol::control::leader_health::SegmentCounts;
-use tokio::net::TcpStream;
 
 use crate::{Connection, FrameReader};
 
@@ -29,7 +28,7 @@ pub enum UploadState {
 impl Connection {
     /// Returns what the connection has sent and lost so far.
     pub fn get_segment_counts(&self) -> io::Result<SegmentCounts> {
-        let info = get_tcp_info(self.reader.stream.as_ref())?;
+        let info = self.reader.get_tcp_info()?;
         let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
         Ok(SegmentCounts { sent: info.tcpi_data_segs_out, lost })
     }
@@ -38,7 +37,7 @@ impl Connection {
 impl FrameReader {
     /// Returns the progress of this connection's sending direction.
     pub fn get_upload_state(&self) -> io::Result<UploadState> {
-        let info = get_tcp_info(self.stream.as_ref())?;
+        let info = self.get_tcp_info()?;
         let written_bytes = info.tcpi_bytes_sent + u64::from(info.tcpi_notsent_bytes);
         if written_bytes < info.tcpi_bytes_retrans + info.tcpi_bytes_acked + MIN_UPLOAD_BYTES {
             return Ok(UploadState::Idle);
@@ -49,16 +48,18 @@ impl FrameReader {
             > STALL_TIMEOUT + Duration::from_micros(round_trip_micros);
         Ok(if is_stalled { UploadState::Stalled } else { UploadState::Advancing })
     }
-}
 
-pub(crate) fn get_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
-    // SAFETY: the structure has only integers.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let mut length = size_of_val(&info) as libc::socklen_t;
-    let (socket, output) = (socket.as_raw_fd(), (&raw mut info).cast());
-    // SAFETY: the socket is open, and the kernel writes at most `length` bytes to `info`.
-    if unsafe { libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, output, &mut length) } < 0 {
-        return Err(io::Error::last_os_error());
+    fn get_tcp_info(&self) -> io::Result<libc::tcp_info> {
+        // SAFETY: the structure has only integers.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let mut length = size_of_val(&info) as libc::socklen_t;
+        let (socket, output) = (self.stream.as_ref().as_raw_fd(), (&raw mut info).cast());
+        // SAFETY: the socket is open, and the kernel writes at most `length` bytes to `info`.
+        if unsafe { libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, output, &mut length) }
+            < 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(info)
     }
-    Ok(info)
 }

@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::backlog::BacklogShare;
 use crate::batch::Batch;
-use crate::delivery::write_and_report_progress;
 use crate::fault;
 use crate::write_half::WriteHalf;
 
@@ -244,21 +243,6 @@ impl SendQueue {
         }
     }
 
-    /// Writes `bytes` to a full socket. Output that [`crate::BacklogLimit::make_room`] may discard
-    /// also reports progress in smaller steps than [`PROGRESS_BYTES`].
-    async fn write_blocked_bytes(
-        &self,
-        write_half: &mut WriteHalf,
-        bytes: &mut impl Buf,
-    ) -> io::Result<()> {
-        if !self.lock_state().counts_queued_output {
-            return write_half.write_all(bytes).await;
-        }
-        let record_progress = || self.update_share(BacklogShare::record_progress);
-        // The box keeps this state out of every open connection's task.
-        Box::pin(write_and_report_progress(write_half, bytes, record_progress)).await
-    }
-
     /// Empties the queue. It is cancel-safe, because its arguments keep the socket and the
     /// unwritten bytes.
     async fn write_queued_frames(
@@ -274,11 +258,10 @@ impl SendQueue {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.lock_state().set_blocked(true);
                     while batch.remaining() > PROGRESS_BYTES {
-                        let part = &mut (&mut *batch).take(PROGRESS_BYTES);
-                        self.write_blocked_bytes(write_half, part).await?;
+                        write_half.write_all(&mut (&mut *batch).take(PROGRESS_BYTES)).await?;
                         self.update_share(BacklogShare::record_progress);
                     }
-                    self.write_blocked_bytes(write_half, batch).await?;
+                    write_half.write_all(batch).await?;
                 }
                 result => result?,
             }

@@ -37,10 +37,6 @@ impl WriteHalf {
         Self { socket, tls: sealer.map(|sealer| TlsOutput { sealer, unsent: Bytes::new() }) }
     }
 
-    pub fn get_socket(&self) -> &TcpStream {
-        self.socket.as_ref()
-    }
-
     /// Returns the bytes that an unfinished write has consumed but not sent.
     pub fn get_unsent_bytes(&self) -> usize {
         self.tls.as_ref().map_or(0, |tls| tls.unsent.len())
