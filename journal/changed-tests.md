@@ -85,3 +85,5 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
 - The test of an engine's binary assumed that its lost batch was not archived. A delay of 6 s made it fail, so it now unmounts the archive for that batch.
 - `start_that_fails_after_its_takeover_hides_nothing_of_a_later_stream_end` failed in 1 of 5 loaded runs, with a log that ended before the primary's shutdown. `stream_until_shutdown` took
   any `streaming` connection for the stream, which first compares WAL on two others. It now waits for the connection that holds the slot.
+- `leader_that_receives_an_upload_is_not_reported` timed out once, while its proxies shared a process in which the start of a node took 3 to 4 s. The tests of slow uplinks now run
+  in processes of their own, and passed 120 loaded runs, and 8 on one overloaded core. The timeout was not reproduced, so those stalls are only its likely cause.
