@@ -56,9 +56,12 @@ impl MetadataStore {
 
 #[cfg(test)]
 mod tests {
-    use surgepage_archive::Archive;
+    use std::path::Path;
+
+    use surgepage_archive::{Archive, Claimant};
     use surgepage_config::{ArchiveConfig, ClusterConfig};
     use surgepage_postgres::WalIdentity;
+    use surgepage_protocol::ReplicaId;
 
     use super::*;
     use crate::snapshot::{FileSet, Snapshot, StateVersion};
@@ -71,44 +74,62 @@ mod tests {
         lineage
     }
 
-    #[tokio::test]
-    async fn manifests_are_deleted_only_if_an_earlier_leader_wrote_their_positions()
-    -> anyhow::Result<()> {
-        let directory = tempfile::tempdir()?;
+    /// The writer, the log's end, epoch and term at its takeover, and its snapshot's position.
+    const PRIMARIES: [(u64, (u64, u64, u64), u64); 3] =
+        [(1, (10, 7, 1), 100), (2, (100, 7, 2), 120), (3, (150, 8, 9), 160)];
+
+    /// The log after a forced recovery that has replaced the WAL of the second of [`PRIMARIES`].
+    const RECOVERED_TERMS: [(u64, u64, u64); 2] = [(10, 7, 1), (150, 8, 9)];
+
+    fn create_snapshot(redo_start: u64, state_version: Option<StateVersion>) -> Snapshot {
+        Snapshot {
+            identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
+            redo_start: Position(redo_start),
+            wal_headers: Vec::new(),
+            files: FileSet::new(),
+            user_files: FileSet::new(),
+            state_version,
+            shutdown: None,
+        }
+    }
+
+    /// Returns a store in `directory` with the objects of the first `primary_count` [`PRIMARIES`].
+    async fn create_store(
+        directory: &Path,
+        primary_count: usize,
+    ) -> anyhow::Result<(MetadataStore, ClusterConfig)> {
         let config = ClusterConfig {
             cluster_id: uuid::Uuid::new_v4(),
             record_format: "postgres".to_owned(),
-            archive: Some(ArchiveConfig::for_directory(directory.path())),
+            archive: Some(ArchiveConfig::for_directory(directory)),
             ..ClusterConfig::default()
         };
         Archive::open_or_create(&config).await?;
         let store = MetadataStore::open(&config).await?;
-        for (writer, (log_end, epoch, term), consistent) in
-            [(1, (10, 7, 1), 100), (2, (100, 7, 2), 120), (3, (150, 8, 9), 160)]
-        {
+        for &(writer, (log_end, epoch, term), consistent) in &PRIMARIES[..primary_count] {
             let primary = PrimaryId { generation: 0, writer };
             let (version, lineage) =
                 (StateVersion { primary, sequence: 0 }, create_lineage(&[(log_end, epoch, term)]));
             store.record_takeover(primary, Position(log_end), &lineage).await?;
             store.record_user_files(Position(log_end), version, FileSet::new()).await?;
-            let snapshot = Snapshot {
-                identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
-                redo_start: Position(log_end),
-                wal_headers: Vec::new(),
-                files: FileSet::new(),
-                user_files: FileSet::new(),
-                state_version: Some(version),
-                shutdown: None,
-            };
+            let snapshot = create_snapshot(log_end, Some(version));
             store.publish_snapshot(snapshot, Position(consistent)).await?;
         }
+        Ok((store, config))
+    }
+
+    #[tokio::test]
+    async fn manifests_are_deleted_only_if_an_earlier_leader_wrote_their_positions()
+    -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (store, _) = create_store(directory.path(), 3).await?;
         for (terms, expected_snapshots, expected_entries) in [
             (
                 &[(10, 7, 1), (100, 7, 2), (150, 8, 9)][..],
                 &[100, 120, 160][..],
                 &[10, 100, 150][..],
             ),
-            (&[(10, 7, 1), (150, 8, 9)], &[100, 160], &[10, 150]),
+            (&RECOVERED_TERMS, &[100, 160], &[10, 150]),
         ] {
             store.delete_diverged_manifests(&create_lineage(terms)).await?;
             let positions = store.list_consistent_positions().await?;
@@ -120,5 +141,55 @@ mod tests {
             );
         }
         Ok(())
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a restore uses a snapshot of replaced WAL")]
+    async fn snapshot_of_replaced_wal_is_skipped_before_any_node_has_started() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut config) = create_store(directory.path(), 2).await.unwrap();
+        let replica = serde_json::json!({"id": 0, "address": "a:1", "data_directory": ""});
+        config.log_replicas.push(serde_json::from_value(replica).unwrap());
+        // The recovered log owns the archive. A restore then calls only `load_snapshot`.
+        let claimant = Claimant::new(&config, ReplicaId(0), directory.path()).unwrap();
+        let lineage = create_lineage(&RECOVERED_TERMS);
+        store.get_archive().claim_ownership(&claimant, &lineage).await.unwrap();
+        assert_eq!(
+            store.load_snapshot(Position(150)).await.unwrap().redo_start,
+            Position(10),
+            "known issue: a restore uses a snapshot of replaced WAL"
+        );
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a start uses a snapshot of replaced WAL")]
+    async fn snapshot_of_replaced_wal_is_skipped_without_a_recorded_takeover() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = create_store(directory.path(), 2).await.unwrap();
+        // Primaries of earlier releases store none of these objects.
+        let takeovers = store.list_names::<5>(TAKEOVER_DIRECTORY).await.unwrap();
+        let names = takeovers.iter().map(|fields| format_name(TAKEOVER_DIRECTORY, fields));
+        store.delete_objects(names.collect()).await.unwrap();
+        store.delete_diverged_manifests(&create_lineage(&RECOVERED_TERMS)).await.unwrap();
+        assert_eq!(
+            store.load_snapshot(Position(150)).await.unwrap().redo_start,
+            Position(10),
+            "known issue: a start uses a snapshot of replaced WAL"
+        );
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a late snapshot without a primary is not orphaned")]
+    async fn late_snapshot_of_lost_wal_is_skipped_although_it_names_no_primary() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = create_store(directory.path(), 3).await.unwrap();
+        // The last primary has written WAL from 150 on, so this snapshot's WAL is lost. Those of
+        // `end-stream` and of version 1 have no `state_version`.
+        store.publish_snapshot(create_snapshot(165, None), Position(170)).await.unwrap();
+        assert_eq!(
+            store.load_snapshot(Position(180)).await.unwrap().redo_start,
+            Position(150),
+            "known issue: a late snapshot without a primary is not orphaned"
+        );
     }
 }

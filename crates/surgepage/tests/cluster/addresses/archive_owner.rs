@@ -12,7 +12,7 @@ use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use super::replacement::{claim_archive, publish_address};
 use crate::archive::wait_until_archived;
 use crate::damage::backup::copy_path;
-use crate::harness::{TestCluster, encode_write, wait_until};
+use crate::harness::{CommandOutput, TestCluster, encode_write, wait_until};
 
 async fn append_batch(cluster: &TestCluster) -> Position {
     let writer = cluster.connect().open_writer().await.unwrap();
@@ -130,8 +130,9 @@ async fn create_archived_single_replica_cluster() -> (TestCluster, Position) {
     (cluster, end)
 }
 
-#[tokio::test]
-async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
+/// Returns a stopped cluster with an unarchived batch, a running copy that lacks it, and the end of
+/// the archived log. The copy's files are also in the original's directory with the extension `image`.
+async fn start_outdated_copy() -> (TestCluster, TestCluster, Position) {
     let (original, archived_end) = create_archived_single_replica_cluster().await;
     let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
     let copy = TestCluster::create(layout, |config| {
@@ -142,6 +143,7 @@ async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
     let [source, target] =
         [&original, &copy].map(|cluster| &cluster.get_config().log_replicas[0].data_directory);
     copy_path(source, target);
+    copy_path(source, &source.with_extension("image"));
 
     // The archive is unmounted, so that the original cannot upload its second batch.
     let path = original.directory.path().join("archive");
@@ -157,14 +159,43 @@ async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
         (status.leader, status.saved) == (Some(id), archived_end) && has_archive_conflict(status)
     })
     .await;
-    let run_claim = async |options: &[&str]| {
-        wait_until("the command finds the leader", async || {
-            let output = copy.run_command(&[&["archive", "claim"], options].concat());
-            (!output.stderr.contains("has no leader")).then_some(output)
-        })
-        .await
-    };
-    run_claim(&[]).await.expect_error(1, "holds log up to position");
+    (original, copy, archived_end)
+}
+
+async fn run_claim(cluster: &TestCluster, options: &[&str]) -> CommandOutput {
+    wait_until("the command finds the leader", async || {
+        let output = cluster.run_command(&[&["archive", "claim"], options].concat());
+        (!output.stderr.contains("has no leader")).then_some(output)
+    })
+    .await
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a clone's directory counts as the old replica's")]
+async fn claim_on_a_clone_of_the_old_machine_drops_no_unarchived_log() {
+    let (original, copy, _) = start_outdated_copy().await;
+    // On a clone, the older files are in a directory with the original's host, path and inode.
+    let directory = &original.get_config().log_replicas[0].data_directory;
+    let original_disk = directory.with_extension("original");
+    fs::create_dir(&original_disk).unwrap();
+    for entry in fs::read_dir(directory).unwrap().collect::<Result<Vec<_>, _>>().unwrap() {
+        fs::rename(entry.path(), original_disk.join(entry.file_name())).unwrap();
+    }
+    copy_path(&directory.with_extension("image"), directory);
+    let output = run_claim(&copy, &[]).await;
+    assert_ne!(
+        output.exit_code,
+        Some(0),
+        "known issue: a clone's directory counts as the old replica's"
+    );
+    output.expect_error(1, "--accept-loss-after");
+}
+
+#[tokio::test]
+async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
+    let (original, copy, archived_end) = start_outdated_copy().await;
+    let source = &original.get_config().log_replicas[0].data_directory;
+    run_claim(&copy, &[]).await.expect_error(1, "holds log up to position");
 
     // The command cannot read a directory on another machine either.
     fs::rename(source, source.with_extension("unmounted")).unwrap();
@@ -173,7 +204,7 @@ async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
     for options in
         [&[][..], &["--old-replicas-are-stopped"], &["--accept-loss-after", &later_position]]
     {
-        run_claim(options).await.expect_error(1, &advice);
+        run_claim(&copy, options).await.expect_error(1, &advice);
     }
     fs::rename(source.with_extension("unmounted"), source).unwrap();
 

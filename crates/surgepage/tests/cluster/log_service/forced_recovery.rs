@@ -404,3 +404,30 @@ async fn check_replaced_page_server(is_survivor_rebooted: bool) {
     let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
     assert!(page.unwrap().starts_with(b"saved"));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a forced recovery knows no old page server")]
+async fn old_page_servers_are_not_taken_for_lost_if_all_are_replaced_after_a_reboot() {
+    let mut cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    cluster.remove_mark(lose_two_disks(&cluster).await);
+    cluster.kill_all();
+    let ports = [(); 2].map(|()| PortReservation::acquire().unwrap());
+    let replace_servers = |config: &mut ClusterConfig| {
+        for (server, port) in config.page_servers.iter_mut().zip(&ports) {
+            server.address = port.get_address();
+            server.data_directory.as_mut_os_string().push("-new");
+        }
+    };
+    cluster.cluster.update_config(replace_servers).unwrap();
+    start_at_configured_addresses(&cluster).await;
+    let output =
+        cluster.run_command(&["log", "force-recover", "--accept-loss-after", &end.to_string()]);
+    assert_ne!(
+        output.exit_code,
+        Some(0),
+        "known issue: a forced recovery knows no old page server"
+    );
+    output.expect_error(1, "--old-page-servers-are-stopped");
+}

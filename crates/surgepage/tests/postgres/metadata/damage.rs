@@ -184,3 +184,22 @@ fn damaged_snapshot_of_a_shutdown_fails_only_a_start_of_a_primary() -> Result<()
     promote_node(&database, &read_node)?;
     check_rows(&read_node)
 }
+
+#[test]
+#[should_panic(expected = "known issue: a deleted shutdown manifest counts as a crash")]
+fn deleted_snapshot_of_a_shutdown_empties_no_unlogged_table() {
+    let run_scenario = || -> Result<bool> {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(true) };
+        let mut primary = database.start_node(&[])?;
+        primary.endpoint.run_sql("create unlogged table t as select 7")?;
+        publish_snapshot(&primary)?;
+        shut_down_node(&mut primary)?;
+        list_newest_copies(&database, "snapshots")?.iter().try_for_each(fs::remove_file)?;
+        match database.start_node(&[]) {
+            Ok(primary) => return Ok(primary.endpoint.run_sql("table t")?.is_empty()),
+            result => assert_error_contains(result, "cannot restore the unlogged tables"),
+        }
+        Ok(false)
+    };
+    assert!(!run_scenario().unwrap(), "known issue: a deleted shutdown manifest counts as a crash");
+}
