@@ -20,4 +20,5 @@ A restore after a compute node's snapshot is not checked, because it never uses 
 (`refusals_after_a_damaged_stream_end_name_a_remedy_that_works`).
 
 **Limit.** If both copies of a compute primary's last manifest are deleted, the archive is exactly as after a crash just before their upload, and a start
-discards unlogged tables as after that crash. The same holds for a restore at the end of a stream that was later resumed, since only the last end is recorded.
+discards unlogged tables as after that crash (`deleted_snapshot_of_a_shutdown_empties_no_unlogged_table`, which is expected to fail).
+The same holds for a restore at the end of a stream that was later resumed, since only the last end is recorded.

@@ -12,4 +12,4 @@
 - **Cost:** a listing and two reads of `owners/` for each segment. A subscription from the archive reads each of the overlapping segments.
 - **Remaining:** a request that is already sent can still arrive late. Readers then refuse that range until the operator moves the object out
   (`owner_log_is_readable_beside_a_late_segment_of_another_log`, which is expected to fail). To choose between the two, they would need an epoch in each segment, which changes the format.
-  A subscription does not compare two segments whose ends are in different GiB of the log.
+  A subscription does not compare two segments whose ends are in different GiB of the log (`late_segment_that_ends_in_another_gib_is_not_read`, also expected to fail).

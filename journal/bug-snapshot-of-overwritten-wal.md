@@ -9,3 +9,4 @@
 - **Test:** `manifests_are_deleted_only_if_an_earlier_leader_wrote_their_positions`. The case on real processes needs an append between a majority's loss and the leader's resignation, so it is not in CI.
 - **Cost:** two empty objects for each takeover, which stay, and one more request to the log for each start and takeover.
 - **Remaining:** a primary of an earlier release records no takeover. The archive has no lineage, so a restore uses such a snapshot until a node has started after the forced recovery.
+  Both have an expected-failure test in `snapshot/takeovers.rs`.

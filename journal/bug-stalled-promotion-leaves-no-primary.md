@@ -14,6 +14,7 @@ the newer primary, as it does with equal settings. The settings only size the ta
 
 **Cost.** A node whose promotion fails after such a change keeps replaying, where it would have paused.
 
-**Limit.** The node still exits if the newer primary really has more transactions, prepared transactions or exclusive locks than it can hold. Only an
+**Limit.** The node still exits if the newer primary really has more transactions, prepared transactions or exclusive locks than it can hold
+(`stalled_promotion_replaces_a_primary_that_uses_its_higher_capacity`, which is expected to fail). Only an
 `open_writer` that fails if another exclusive session has opened since the check would prevent that. Abandoning the call when another primary registers
 is no fix: the request may already have fenced that primary, so two overlapping takeovers could leave none even with equal settings.

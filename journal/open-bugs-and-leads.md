@@ -20,7 +20,12 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A copy of the only replica | See bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
 | A witness on the data's mount | See bug-witness-on-data-mount.md. | A writable directory on another mount. |
 | Slots' WAL beyond 1 GiB | See bug-pgmeta-new-primary-lacks-slot-wal.md. | A start that waits for all of it. |
-| A late fence | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
+| A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
+| A clone in a claim | See bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
+| Unknown old page servers | See bug-force-recover-takes-absence-for-loss.md. | The survivor's stored shard map, or a refusal without any map. |
+| A snapshot of lost or replaced WAL | See bug-snapshot-of-overwritten-wal.md and bug-old-primary-publishes-lost-metadata.md. | The log's lineage in the archive, and an origin in each snapshot, which earlier releases did not write. |
+| A deleted shutdown manifest | See bug-lost-shutdown-snapshot-empties-unlogged-tables.md. | A record of the upload in another object. |
+| A late segment in another GiB | `list_next_segments` stops at the first directory that continues the log. | A listing of the next directory too. |
 | A late segment | See bug-replaced-replica-uploads-lost-records.md. | An epoch in each segment, which changes the format. |
 | A new archive's lost start | See bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
@@ -51,15 +56,8 @@ Most come from reading the fixes, and none has an expected-failure test.
 - A persistent writer's batch that fits in no index waits without a limit. One small in-sync copy is enough for that.
 - `archive position` can refuse the 1 to 2 s after a follower's pause.
 - Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
-- `log force-recover` needs an upgraded survivor. If that has rebooted and every page server is replaced, it knows no old address.
-- A clone of a whole machine that has a quorum's directories passes for the old replicas in `archive claim`.
+- `log force-recover` needs an upgraded survivor.
 - A page server or replica of an earlier release can still write lost records to the archive after a forced recovery.
-- If both copies of a compute primary's last metadata manifest are deleted, the archive is as after a crash, so unlogged tables are empty.
-- A stalled promotion exits if a newer primary has more transactions or locks than its node can hold.
-- After a forced recovery, a late snapshot of `end-stream`, or in the format of 0.1.0, is not recognized as lost WAL's.
-- After a forced recovery from a replica with unsaved WAL, a restore uses a snapshot of the replaced WAL until a compute node has started.
-  If a primary of an earlier release wrote it, so do starts.
-- A subscription does not compare a late segment with one whose end is in another GiB of the log.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
 - Some deletions rest on a weaker proof than a read of the replacement (deletions.md).

@@ -193,8 +193,10 @@ fn deleted_snapshot_of_a_shutdown_empties_no_unlogged_table() {
         let mut primary = database.start_node(&[])?;
         primary.endpoint.run_sql("create unlogged table t as select 7")?;
         publish_snapshot(&primary)?;
+        let earlier_manifests = list_objects(&database, "snapshots")?;
         shut_down_node(&mut primary)?;
-        list_newest_copies(&database, "snapshots")?.iter().try_for_each(fs::remove_file)?;
+        let manifests = list_objects(&database, "snapshots")?.into_iter();
+        manifests.filter(|path| !earlier_manifests.contains(path)).try_for_each(fs::remove_file)?;
         match database.start_node(&[]) {
             Ok(primary) => return Ok(primary.endpoint.run_sql("table t")?.is_empty()),
             result => assert_error_contains(result, "cannot restore the unlogged tables"),
