@@ -6,10 +6,9 @@
 - **Cause:** a replica checked the archive's owner once before its whole backlog, and not before a repeated request. `read_batches` returned the first of the overlapping
   segments without a comparison. No reader saw a segment that ended exactly where another did.
 - **Fix:** the owner is checked before each attempt of each upload. Every reader compares the segments that overlap, and its error names both objects.
-- **Test:** `replaced_log_uploads_no_segment` and `late_segment_of_another_log_is_refused_whatever_its_end`. Only the tester's script, which CI does not run, reaches a repeated request.
+- **Test:** `replaced_log_uploads_no_segment`, `late_segment_that_ends_in_another_gib_is_not_read` and `late_segment_of_another_log_is_refused_whatever_its_end`. Only the tester's script, which CI does not run, reaches a repeated request.
 - **Regression:** in its first form, a damaged or foreign segment failed reads that had not needed it before. A model saw that by reading
   (`redundant_segment_that_is_damaged_or_foreign_stops_no_read`).
 - **Cost:** a listing and two reads of `owners/` for each segment. A subscription from the archive reads each of the overlapping segments.
 - **Remaining:** a request that is already sent can still arrive late. Readers then refuse that range until the operator moves the object out
   (`owner_log_is_readable_beside_a_late_segment_of_another_log`, which is expected to fail). To choose between the two, they would need an epoch in each segment, which changes the format.
-  A subscription does not compare two segments whose ends are in different GiB of the log (`late_segment_that_ends_in_another_gib_is_not_read`, also expected to fail).

@@ -25,8 +25,8 @@ use crate::{Archive, ArchiveError, Claimant, envelope};
 /// The log bytes at which a segment is full.
 pub const SEGMENT_BYTES: u64 = 8 << 20;
 
-const MAX_UPLOAD_SPAN_BYTES: u64 =
-    MAX_WRITES_IN_FLIGHT as u64 * (SEGMENT_BYTES + MAX_BATCH_BYTES as u64);
+const MAX_SEGMENT_BYTES: u64 = SEGMENT_BYTES + MAX_BATCH_BYTES as u64;
+const MAX_UPLOAD_SPAN_BYTES: u64 = MAX_WRITES_IN_FLIGHT as u64 * MAX_SEGMENT_BYTES;
 
 /// A directory holds the segments that end in one GiB of log, which keeps listings short.
 const DIRECTORY_SHIFT: u32 = 30;
@@ -354,7 +354,7 @@ impl Archive {
         Ok(ranges.filter(|range| range.end <= position).collect())
     }
 
-    /// Returns segments of one directory that continue the log from `after` without a gap.
+    /// Returns segments of one or two directories that continue the log from `after` without a gap.
     pub async fn list_next_segments(
         &self,
         after: Position,
@@ -375,7 +375,9 @@ impl Archive {
                     chain.push(StoredSegment { range, object_bytes: object.size });
                 }
             }
-            if !chain.is_empty() {
+            // Near a directory's end, the next one may have another segment that holds `after`.
+            let last_index = after.0.saturating_add(MAX_SEGMENT_BYTES) >> DIRECTORY_SHIFT;
+            if !chain.is_empty() && last_index == first_index {
                 break;
             }
         }

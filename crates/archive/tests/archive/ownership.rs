@@ -162,7 +162,6 @@ async fn owner_log_is_readable_beside_a_late_segment_of_another_log() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a read returns the lost batch of a late segment")]
 async fn late_segment_that_ends_in_another_gib_is_not_read() {
     let fixture = Fixture::create().await.unwrap();
     // The owner's segment ends after the first GiB, and the late one inside it.
@@ -170,13 +169,7 @@ async fn late_segment_that_ends_in_another_gib_is_not_read() {
     for values in [&[1, 2, 3][..], &[1, 9]] {
         upload_batches(LogUploader::new(fixture.archive.clone(), start), values).await.unwrap();
     }
-    match fixture.archive.read_batches(start + 10).await {
-        Ok(batches) if batches[0].bytes[..] == [9; 10] => {
-            panic!("known issue: a read returns the lost batch of a late segment")
-        }
-        Ok(batches) => assert_eq!(batches[0].bytes[..], [2; 10]),
-        result => assert_error(result, "holds different records"),
-    }
+    assert_error(fixture.archive.read_batches(start + 10).await, "holds different records");
 }
 
 #[tokio::test]
