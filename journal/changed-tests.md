@@ -44,6 +44,9 @@ The same model read the tests that others changed after def0f19.
 | Claims that now pass `--accept-loss-after=0`; forced recoveries without an archive, or with a replaced page server | The behavior changed with a fix. Each new refusal has a test, and so has a claim without the option. |
 | The prepared sequence's repair; `status` after a restart with outdated addresses | As strict, and restored. |
 
+A third model read the second's own edits. 089b2e9, ddac312, 34309f9, 9666e54 and 9b2726d check as much as before, or more, except that 089b2e9 no longer needs
+80% of its reads to be answered. 23e28b3 limits batches in place of time. Since 28a3897, `leader_that_receives_an_upload_is_not_reported` needs only one upload without a report.
+
 ## Tests that were weakened before 5d2b380
 
 | Commit | Now |

@@ -50,5 +50,8 @@ Models that wrote none of the fixes each read a part of them, and tested it on r
 | Clients, def0f19 | 19 records of requests with 127,730 batches and 3.3 million pages, ten of them with a custom format; shaped links. | Forced recoveries, pushback and security | 5 |
 | Operator's tools, def0f19 | Eight upgrades on S3, 13 losses of a site and 21 forced recoveries. | | 8, of which 2 lost data |
 | PostgreSQL, def0f19 | Upgrades from three releases under faults, streams, 1.2 GiB of a slot's WAL and 12,000 tables. | `export`, partitions | 3 |
+| Moves, claims and forced recovery, 8a64a34 | Two upgrades with 593,808 reads, and four forced recoveries. | 384815a, bc3847c, 3a49cb9, dbcbb12 and 783d1d0 | 5, of which 3 lost data and 2 were regressions |
+| PostgreSQL, e21de70 | An upgrade under kills, 92 stops during starts, and 321 restarts of a stream or its primary. | a796b25, 3a1c84e and 42a9a5e | 5, of which 3 lost data and 2 were regressions |
+| Clients, 6f07162 | Shaped links, and three records of requests with about 87,000 batches. | Several writers on one slow link | 4, of which 1 was a regression |
 
 **No such attempt has been made on a fix that is newer than its part's last commit here.**

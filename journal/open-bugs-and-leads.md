@@ -22,10 +22,11 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Slots' WAL beyond 1 GiB | See bug-pgmeta-new-primary-lacks-slot-wal.md. | A start that waits for all of it. |
 | A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
 | A clone in a claim | See bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
+| A former directory in a claim | See bug-claim-trusts-outdated-directory.md. | `--accept-loss-after` for all stopped replicas, which breaks every documented move. |
+| Slow subscribers | See bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
 | Unknown old page servers | See bug-force-recover-takes-absence-for-loss.md. | The survivor's stored shard map, or a refusal without any map. |
 | A snapshot of lost or replaced WAL | See bug-snapshot-of-overwritten-wal.md and bug-old-primary-publishes-lost-metadata.md. | The log's lineage in the archive, and an origin in each snapshot, which earlier releases did not write. |
 | A deleted shutdown manifest | See bug-lost-shutdown-snapshot-empties-unlogged-tables.md. | A record of the upload in another object. |
-| A late segment in another GiB | `list_next_segments` stops at the first directory that continues the log. | A listing of the next directory too. |
 | A late segment | See bug-replaced-replica-uploads-lost-records.md. | An epoch in each segment, which changes the format. |
 | A new archive's lost start | See bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
@@ -58,6 +59,10 @@ Most come from reading the fixes, and none has an expected-failure test.
 - Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
 - `log force-recover` needs an upgraded survivor.
 - A page server or replica of an earlier release can still write lost records to the archive after a forced recovery.
+- The first primary after a move loses the stock server's unlogged tables if its postmaster is signalled during the start, and its startup process then takes over 60 s.
+- A repair starts only after one leader has seen a server's silence for all of `rereplication_timeout`, so more frequent elections postpone it.
+- A server that is added within 50 ms of the first election after a move of all replicas leaves them without a shard map until they restart.
+- `log force-recover` cannot tell a page server of another copy whose leader had the same term.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
 - Some deletions rest on a weaker proof than a read of the replacement (deletions.md).
@@ -84,11 +89,10 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - 4,096 sessions add about 3 MB to the log's snapshot, which was not tried on a full log.
 - Seen: under a write cap, a small writer waited 51 s behind four large ones.
 - A leader that misses the 0.4 s of its writers' partition reports stays, and they append through a follower until the partition ends.
-- A custom record that changes a range of pages has no bound at admission.
 - Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.
 - Three fixed timeouts span several round trips: a page server's connection to a replica (1 s), `status` (2 s), and a handshake (5 s).
-- A subscriber behind a proxy that keeps its TCP window closed for 500 ms counts as stalled.
 - Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
+- Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
 - If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
 - Under `no_archive`, page servers that have restarted with the only replica's new address do not probe its old one.
 - A renewal may move a lease back to the horizon without the check of the workers' `oldest_readable` that a new lease gets.
@@ -106,6 +110,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### PostgreSQL
 
+- Seen once on a stock 18.6 primary: `xlog write request ... is past end of log` after segment switches at page boundaries. A compute primary runs the same code.
 - Two stalls together could apply `synchronous_standby_names` only after a promoted node's first commits (postgres-promotion-leads.md).
 - A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
