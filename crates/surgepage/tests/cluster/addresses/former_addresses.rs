@@ -116,8 +116,9 @@ async fn wait_for_listed_moves(cluster: &TestCluster, id: ReplicaId, ports: &[Po
     .await;
 }
 
-#[tokio::test]
-async fn replica_that_stays_follows_a_claim_after_earlier_moves() {
+/// Moves replicas 0 and 1 in turn to the first ports, and configures the second ports for both. They
+/// are stopped, and replica 2 has restarted and lists the first ports. Returns both sets of ports.
+async fn prepare_claim_after_earlier_moves() -> (TestCluster, [[PortReservation; 2]; 2]) {
     let [first_ports, second_ports] =
         [(); 2].map(|()| [(); 2].map(|()| PortReservation::acquire().unwrap()));
     let mut cluster =
@@ -136,7 +137,13 @@ async fn replica_that_stays_follows_a_claim_after_earlier_moves() {
     // The page servers keep running, and list the earlier moves.
     cluster.start(nodes[2]).unwrap();
     wait_for_listed_moves(&cluster, id, &first_ports).await;
+    (cluster, [first_ports, second_ports])
+}
 
+#[tokio::test]
+async fn replica_that_stays_follows_a_claim_after_earlier_moves() {
+    let (cluster, [_first_ports, second_ports]) = prepare_claim_after_earlier_moves().await;
+    let (id, nodes) = (ReplicaId(2), cluster.list_nodes());
     // The claim is repeated, because it does not wait for every replica.
     cluster.start_all().unwrap();
     wait_until("replica 2 has the claimed addresses", async || {
@@ -152,6 +159,34 @@ async fn replica_that_stays_follows_a_claim_after_earlier_moves() {
     .await;
     cluster.kill(nodes[0]);
     append_text(&cluster, b"second").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replica that missed the claim keeps former addresses")]
+async fn replica_that_is_down_during_a_claim_follows_it_after_earlier_moves() {
+    let (cluster, ports) = prepare_claim_after_earlier_moves().await;
+    let (id, nodes) = (ReplicaId(2), cluster.list_nodes());
+    // Each entry has the learned address and the configured one.
+    let path = cluster.get_config().log_replicas[2].data_directory.join("replica-addresses.json");
+    wait_until("replica 2 has stored the earlier moves again", async || {
+        let text = std::fs::read_to_string(&path).ok()?;
+        ports.iter().flatten().all(|port| text.contains(&port.get_address())).then_some(())
+    })
+    .await;
+    cluster.kill(nodes[2]);
+    nodes[..2].iter().for_each(|node| cluster.start(*node).unwrap());
+    wait_until("the claim succeeds", async || {
+        let output = cluster.run_command(&["archive", "claim", "--accept-loss-after=0"]);
+        (output.exit_code == Some(0)).then_some(())
+    })
+    .await;
+
+    cluster.start(nodes[2]).unwrap();
+    let get_view = async || cluster.connect().call_replica(id, &GetLogView {}).await.ok();
+    wait_until("replica 2 answers", get_view).await;
+    tokio::time::timeout(Duration::from_secs(10), wait_for_listed_moves(&cluster, id, &ports[1]))
+        .await
+        .expect("known issue: a replica that missed the claim keeps former addresses");
 }
 
 #[tokio::test]

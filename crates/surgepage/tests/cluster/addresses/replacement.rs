@@ -301,6 +301,31 @@ async fn only_replica_without_an_archive_is_replaced_only_if_its_old_process_is_
     assert!(client.get_page(page, position).await.unwrap().is_some());
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: restarted page servers do not probe the old address")]
+async fn restarted_page_servers_refuse_the_move_of_a_paused_only_replica() {
+    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
+    let mut cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
+    let (node, port) = (NodeId::LogReplica(ReplicaId(0)), PortReservation::acquire().unwrap());
+    cluster.pause(node);
+    cluster.set_address(node, &port.get_address(), None);
+    let servers = &cluster.list_nodes()[1..];
+    servers.iter().for_each(|server| cluster.kill(*server));
+    servers.iter().for_each(|server| cluster.start(*server).unwrap());
+    let output = wait_until("a page server answers the command", async || {
+        let output = cluster.run_command(&["log", "replace-replica", "--id", "0"]);
+        let errors = ["no node answered", "no node confirmed"];
+        (!errors.iter().any(|error| output.stderr.contains(error))).then_some(output)
+    })
+    .await;
+    assert_ne!(
+        output.exit_code,
+        Some(0),
+        "known issue: restarted page servers do not probe the old address"
+    );
+    output.expect_error(1, "add --old-replica-is-stopped");
+}
+
 /// Only `cluster.toml` changes, so `log replace-replica` cannot refuse the move.
 #[tokio::test]
 #[should_panic(expected = "known issue: the replaced process acknowledges appends")]

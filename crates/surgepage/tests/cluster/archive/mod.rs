@@ -5,6 +5,7 @@ mod commands;
 mod copies;
 mod outages;
 mod ownership;
+mod trimmed_claim;
 mod unverified_snapshots;
 
 use std::fs;
