@@ -29,6 +29,9 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A deleted shutdown manifest | See bug-lost-shutdown-snapshot-empties-unlogged-tables.md. | A record of the upload in another object. |
 | A late segment | See bug-replaced-replica-uploads-lost-records.md. | An epoch in each segment, which changes the format. |
 | A new archive's lost start | See bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
+| A paused only replica and restarted page servers | See bug-t13log-restarted-servers-accept-move-of-paused-replica.md. | No fix was attempted. |
+| A replica that is down during a claim | See bug-t13log-replica-down-during-claim-misleads-clients.md. | No fix was attempted. |
+| A claim by a trimmed log | See bug-t13log-claim-skips-trimmed-log.md. | No fix was attempted. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
 | A file that changes often | `postgres-compute/src/node/history_limiter.rs` bounds the versions that are archived. | Unbounded space in the archive. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
@@ -94,7 +97,6 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
 - Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
 - If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
-- Under `no_archive`, page servers that have restarted with the only replica's new address do not probe its old one.
 - A renewal may move a lease back to the horizon without the check of the workers' `oldest_readable` that a new lease gets.
 - Seen: `status` warns `server_behind` for a drained server without shards.
 
