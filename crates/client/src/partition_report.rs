@@ -26,13 +26,6 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A writer changes its route after this many consecutive reports. A handover comes sooner.
 const REPORTS_PER_ROUTE: u32 = 4;
 
-/// That count doubles whenever every route has failed, up to this many times: a slow link may be
-/// common to all routes, and each change restarts the requests.
-const MAX_DOUBLING_COUNT: usize = 4;
-
-/// After this long without a report, the count is [`REPORTS_PER_ROUTE`] again.
-const BACKOFF_RESET_TIME: Duration = Duration::from_secs(2);
-
 /// Who waits for the leader. Only the waits that stop or throttle writes are reported.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Caller {
@@ -59,47 +52,12 @@ impl Caller {
     }
 }
 
-/// The latest reports of one replica from writers.
-#[derive(Clone)]
-struct ReportRun {
-    last_report_time: Instant,
-    /// The consecutive reports on the current route.
-    report_count: u32,
-    route_change_count: usize,
-}
-
-impl ReportRun {
-    fn new(now: Instant) -> Self {
-        Self { last_report_time: now, report_count: 0, route_change_count: 0 }
-    }
-
-    /// Returns whether the route must change. Reports of concurrent calls count once.
-    fn count_report(&mut self, route_count: usize, now: Instant) -> bool {
-        let elapsed = now - self.last_report_time;
-        if elapsed < REPORT_INTERVAL * 3 / 4 {
-            return false;
-        }
-        if elapsed >= BACKOFF_RESET_TIME {
-            self.route_change_count = 0;
-        }
-        self.last_report_time = now;
-        self.report_count = if elapsed < 3 * REPORT_INTERVAL { self.report_count + 1 } else { 1 };
-        let doubling_count = MAX_DOUBLING_COUNT.min(self.route_change_count / route_count);
-        if self.report_count < REPORTS_PER_ROUTE << doubling_count {
-            return false;
-        }
-        self.report_count = 0;
-        self.route_change_count += 1;
-        true
-    }
-}
-
 pub(crate) struct PartitionDetector {
     replicas: Vec<Arc<Channel>>,
     /// In the order of `replicas`.
     pub routes: Vec<Arc<LeaderRoutes>>,
-    /// In the order of `replicas`.
-    report_runs: Mutex<Vec<ReportRun>>,
+    /// For each replica, the time and the count of its latest consecutive reports from writers.
+    report_runs: Mutex<Vec<(Instant, u32)>>,
     client_id: u64,
     /// For each replica, the span of its latest unreported run of failed connections.
     failure_runs: Mutex<Vec<Range<Instant>>>,
@@ -108,7 +66,7 @@ pub(crate) struct PartitionDetector {
 impl PartitionDetector {
     pub fn new(replicas: Vec<Arc<Channel>>) -> Self {
         let failure_runs = Mutex::new(vec![Instant::now()..Instant::now(); replicas.len()]);
-        let report_runs = Mutex::new(vec![ReportRun::new(Instant::now()); replicas.len()]);
+        let report_runs = Mutex::new(vec![(Instant::now(), 0); replicas.len()]);
         let routes = replicas.iter().map(|direct| LeaderRoutes::new(direct, &replicas)).collect();
         // 53 bits survive every JSON parser.
         Self { replicas, routes, report_runs, client_id: fastrand::u64(..1 << 53), failure_runs }
@@ -167,9 +125,17 @@ impl PartitionDetector {
         }
     }
 
+    /// Reports of concurrent calls count once.
     fn count_writer_report(&self, leader_index: usize) {
-        let run = &mut self.report_runs.lock().expect("no holder panics")[leader_index];
-        if run.count_report(self.replicas.len(), Instant::now()) {
+        let (time, count) = &mut self.report_runs.lock().expect("no holder panics")[leader_index];
+        let elapsed = time.elapsed();
+        if elapsed < REPORT_INTERVAL * 3 / 4 {
+            return;
+        }
+        (*time, *count) =
+            (Instant::now(), if elapsed < 3 * REPORT_INTERVAL { *count + 1 } else { 1 });
+        if *count == REPORTS_PER_ROUTE {
+            *count = 0;
             self.routes[leader_index].switch_route();
         }
     }
@@ -199,26 +165,5 @@ impl PartitionDetector {
                 }
             }));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns after how many reports the route changes. The first report comes after `delay`.
-    fn count_reports_until_change(run: &mut ReportRun, delay: Duration) -> u32 {
-        let start = run.last_report_time + delay;
-        (1..1000).find(|count| run.count_report(3, start + REPORT_INTERVAL * (count - 1))).unwrap()
-    }
-
-    #[test]
-    fn route_changes_back_off_only_after_every_route_has_failed() {
-        let mut run = ReportRun::new(Instant::now());
-        for expected_count in [4, 8, 16, 32, 64, 64] {
-            let counts = [0; 3].map(|_| count_reports_until_change(&mut run, 3 * REPORT_INTERVAL));
-            assert_eq!(counts, [expected_count; 3]);
-        }
-        assert_eq!(count_reports_until_change(&mut run, BACKOFF_RESET_TIME), 4);
     }
 }
