@@ -15,7 +15,7 @@ const TAKEOVER_DIRECTORY: &str = "takeovers";
 
 impl MetadataStore {
     /// Records that no leader before the newest of `lineage` writes the WAL of `primary`, which
-    /// follows `log_end`.
+    /// follows `log_end`. `lineage` must have been read before the fence that returned `log_end`.
     pub async fn record_takeover(
         &self,
         primary: PrimaryId,
