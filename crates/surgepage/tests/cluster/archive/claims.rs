@@ -60,6 +60,27 @@ async fn claim_fences_the_old_replicas_before_it_returns_and_across_restarts() {
 }
 
 #[tokio::test]
+async fn fenced_replicas_serve_nothing_until_the_archive_at_a_new_url_accepts_them() {
+    let (mut original, _) = start_with_history(50_000).await;
+    let copy = start_copy(&original).await;
+    copy.run_command(&["archive", "claim"]).expect_success();
+    original.kill_all();
+    original.update_config(|config| config.archive.as_mut().unwrap().url += "-other").unwrap();
+    // The second start finds the new URL in the replicas' records.
+    for _ in 0..2 {
+        original.kill_all();
+        remove_marks(&original);
+        assert_refused(&original, "has not accepted it yet").await;
+    }
+
+    wait_until("the archive is created", async || {
+        (original.run_command(&["archive", "create"]).exit_code == Some(0)).then_some(())
+    })
+    .await;
+    wait_until_archived(&original.connect(), append_bytes(&original, b"saved").await).await;
+}
+
+#[tokio::test]
 async fn claim_is_refused_while_an_old_replica_is_silent_or_has_saved_more() {
     let (original, _) = start_with_history(50_000).await;
     let copy = start_copy(&original).await;
