@@ -53,5 +53,8 @@ Models that wrote none of the fixes each read a part of them, and tested it on r
 | Moves, claims and forced recovery, 8a64a34 | Two upgrades with 593,808 reads, and four forced recoveries. | 384815a, bc3847c, 3a49cb9, dbcbb12 and 783d1d0 | 5, of which 3 lost data and 2 were regressions |
 | PostgreSQL, e21de70 | An upgrade under kills, 92 stops during starts, and 321 restarts of a stream or its primary. | a796b25, 3a1c84e and 42a9a5e | 5, of which 3 lost data and 2 were regressions |
 | Clients, 6f07162 | Shaped links, and three records of requests with about 87,000 batches. | Several writers on one slow link | 4, of which 1 was a regression |
+| Claims and moves, 8acdb62 | Three random runs with TLS and an upgrade, with 581,064 reads; claims on logs of 170 MB. | dbcbb12 and 783d1d0 | 4, of which 2 lost data |
+| Clients and upgrades, 8acdb62 | 118 faults with 84,932 batches and 745,599 pages; six upgrades from 2a70dea, 5d2b380 and def0f19, and 21 restores. | Older clients | 1, a regression |
+| PostgreSQL and upgrades, 8acdb62 | Upgrades from the same releases under faults, with 7,725 commits and nine restores; 14 forced recoveries on S3. | Partitions | 1, a regression that lost data |
 
 **No such attempt has been made on a fix that is newer than its part's last commit here.**

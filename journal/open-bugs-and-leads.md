@@ -95,6 +95,8 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.
 - Three fixed timeouts span several round trips: a page server's connection to a replica (1 s), `status` (2 s), and a handshake (5 s).
 - Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
+- A replica that is both refused and relocated loses its refusal at a new archive URL. It may serve if it returns to its former addresses while that URL is unreachable.
+- After earlier moves, a replica that stays and keeps its old `cluster.toml` during a claim made a new client fail until it restarted. Seen once; def0f19 served.
 - Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
 - If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
 - A renewal may move a lease back to the horizon without the check of the workers' `oldest_readable` that a new lease gets.
@@ -107,12 +109,16 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 ### Archive
 
 - The repair of a damaged segment does not check the archive's owner again.
+- A late segment of a lost log among the eight newest may refuse every claim. A stopped old leader's unsaved entries may make a lossless claim need `--accept-loss-after`.
+- An export fails for a foreign segment that only a later segment covers.
 - `restore` of a PostgreSQL cluster can write to the source's archive, where it repairs a damaged first copy.
 - A repeated restore that picks a newer snapshot may leave a gap in `initial-wal/`, which a primary retries without end under `wal_keep_size`.
 
 ### PostgreSQL
 
 - Seen once on a stock 18.6 primary: `xlog write request ... is past end of log` after segment switches at page boundaries. A compute primary runs the same code.
+- `end-stream` during a stalled first start deletes that node's state. A crash before the node writes it again was not tried.
+- A takeover may record the term of a lagging replica, and then miss a snapshot of replaced WAL. `archive create` may not carry `takeovers/` over.
 - Two stalls together could apply `synchronous_standby_names` only after a promoted node's first commits (postgres-promotion-leads.md).
 - A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
