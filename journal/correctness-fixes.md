@@ -16,7 +16,18 @@ surgepage bench workloads/month-end.toml --output report --scale 0.25 --time-sca
 | Read p99, ms | 0.45 (0.42-0.50) | 0.44 (0.42-0.47) |
 | Page server CPU, cores | 5.85 (5.71-5.93) | 5.79 (5.73-5.87) |
 
-The commit path's 6-8% is not attributed to one fix. Real disks, the archive and compute nodes' speed were not measured.
+The commit path's 6-8% is not attributed to one fix.
+
+The later fixes were measured in the same way, on a host whose contention dominated the latency of three of the six runs:
+
+| In the burst: median (range) | 092edbd | 3784fff9 |
+|---|---|---|
+| Commit p99, ms | 2.48 (2.18-12.03) | 3.39 (2.45-4.74) |
+| Log replica CPU, cores | 2.34 (2.22-2.34) | 2.42 (2.31-2.50) |
+| Read p99, ms | 0.69 (0.47-6.27) | 0.98 (0.48-1.72) |
+| Page server CPU, cores | 6.10 (5.82-6.17) | 6.04 (5.83-6.15) |
+
+Real disks, the archive and compute nodes' speed were not measured.
 
 ## Attempts to break the fixes
 
@@ -56,5 +67,6 @@ Models that wrote none of the fixes each read a part of them, and tested it on r
 | Claims and moves, 8acdb62 | Three random runs with TLS and an upgrade, with 581,064 reads; claims on logs of 170 MB. | dbcbb12 and 783d1d0 | 4, of which 2 lost data |
 | Clients and upgrades, 8acdb62 | 118 faults with 84,932 batches and 745,599 pages; six upgrades from 2a70dea, 5d2b380 and def0f19, and 21 restores. | Older clients | 1, a regression |
 | PostgreSQL and upgrades, 8acdb62 | Upgrades from the same releases under faults, with 7,725 commits and nine restores; 14 forced recoveries on S3. | Partitions | 1, a regression that lost data |
+| The last fixes, 3784fff9 | ecb05473, de3bb488, 390b9b2e and 102b9fbb. 32 faults with 19,383 batches, and seven rounds of a PostgreSQL upgrade. | A foreign segment at a GiB's end | 2, of which 1 lost data and 1 was a regression |
 
 **No such attempt has been made on a fix that is newer than its part's last commit here.**

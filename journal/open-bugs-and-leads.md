@@ -64,6 +64,7 @@ Most come from reading the fixes, and none has an expected-failure test.
 - A page server or replica of an earlier release can still write lost records to the archive after a forced recovery.
 - The first primary after a move loses the stock server's unlogged tables if its postmaster is signalled during the start, and its startup process then takes over 60 s.
 - A repair starts only after one leader has seen a server's silence for all of `rereplication_timeout`, so more frequent elections postpone it.
+- A replica that is both refused and relocated loses its refusal at a new archive URL, and serves at its former addresses while that URL is unreachable (3 of 3 runs).
 - A server that is added within 50 ms of the first election after a move of all replicas leaves them without a shard map until they restart.
 - `log force-recover` cannot tell a page server of another copy whose leader had the same term.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
@@ -95,7 +96,6 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.
 - Three fixed timeouts span several round trips: a page server's connection to a replica (1 s), `status` (2 s), and a handshake (5 s).
 - Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
-- A replica that is both refused and relocated loses its refusal at a new archive URL. It may serve if it returns to its former addresses while that URL is unreachable.
 - After earlier moves, a replica that stays and keeps its old `cluster.toml` during a claim made a new client fail until it restarted. Seen once; def0f19 served.
 - Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
 - If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
@@ -117,6 +117,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 ### PostgreSQL
 
 - Seen once on a stock 18.6 primary: `xlog write request ... is past end of log` after segment switches at page boundaries. A compute primary runs the same code.
+- Seen in three fault runs with upgrades: a stock standby's synchronized slot was invalidated (`rows_removed`). The cause was not found.
 - `end-stream` during a stalled first start deletes that node's state. A crash before the node writes it again was not tried.
 - A takeover may record the term of a lagging replica, and then miss a snapshot of replaced WAL. `archive create` may not carry `takeovers/` over.
 - Two stalls together could apply `synchronous_standby_names` only after a promoted node's first commits (postgres-promotion-leads.md).
