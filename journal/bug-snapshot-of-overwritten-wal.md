@@ -8,7 +8,8 @@
   at which an earlier leader wrote the log, and that primary's history of files. Earlier releases ignore the new objects.
 - **Test:** `manifests_are_deleted_only_if_an_earlier_leader_wrote_their_positions`. The case on real processes needs an append between a majority's loss and the leader's resignation, so it is not in CI.
 - **Regression:** its first form read the leader after the fence. A node that stalled there, across another takeover and an election, recorded too late a term, and a start
-  after a forced recovery deleted valid snapshots. A model testing the fix showed that on real processes. The leader is now read before the fence. CI has no test of that order.
+  after a forced recovery deleted valid snapshots. A model testing the fix showed that on real processes. Reading the leader before the fence (de3bb488) could record too early a term, which brought
+  the PANIC back. It now records the leader that writes first after the fence (`takeover_that_is_recorded_after_a_later_election_deletes_no_snapshot`).
 - **Cost:** two empty objects for each takeover, which stay, and one more request to the log for each start and takeover.
 - **Remaining:** a primary of an earlier release records no takeover. The archive has no lineage, so a restore uses such a snapshot until a node has started after the forced recovery.
   Both have an expected-failure test in `snapshot/takeovers.rs`.

@@ -119,7 +119,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - Seen once on a stock 18.6 primary: `xlog write request ... is past end of log` after segment switches at page boundaries. A compute primary runs the same code.
 - Seen in three fault runs with upgrades: a stock standby's synchronized slot was invalidated (`rows_removed`). The cause was not found.
 - `end-stream` during a stalled first start deletes that node's state. A crash before the node writes it again was not tried.
-- A takeover may record the term of a lagging replica, and then miss a snapshot of replaced WAL. `archive create` may not carry `takeovers/` over.
+- `archive create` may not carry `takeovers/` over.
 - Two stalls together could apply `synchronous_standby_names` only after a promoted node's first commits (postgres-promotion-leads.md).
 - A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.

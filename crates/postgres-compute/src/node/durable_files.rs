@@ -123,14 +123,12 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     store.check_stream_end(context.client.get_saved_position().await?).await?;
     context.metadata_backup.prepare_takeover().await?;
     let predecessor = store.find_last_primary().await?;
-    // After the fence, the newest leader can be later than one that has written after `log_end`.
-    let lineage = context.client.get_lineage().await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;
     store.check_stream_end(log_end).await?;
     let has_all_wal = has_wal_of_earlier_epochs(context, predecessor, log_end).await?;
     let primary = store.register_primary(predecessor, writer).await?;
     durable_files.primary.send_replace(Some(primary));
-    store.record_takeover(primary, log_end, &lineage).await?;
+    store.record_takeover(primary, log_end, &context.client.get_lineage().await?).await?;
     store.delete_orphaned_snapshots(primary, log_end).await?;
     let snapshot = store.load_snapshot(log_end).await?;
     let mut state = load_state(store, &snapshot).await?;

@@ -5,7 +5,7 @@
 //! | `snapshots/CONSISTENT-REDO-TIME` | A [`Snapshot`] that is usable from `CONSISTENT` on. |
 //! | `state/GENERATION-WRITER-SEQUENCE` | The current [`super::DurableState`]. |
 //! | `primaries/GENERATION-WRITER` | Empty. It fences earlier primaries. |
-//! | `takeovers/GENERATION-WRITER-POSITION-EPOCH-TERM` | Empty. Where a primary's WAL starts, and the log's leader before that. |
+//! | `takeovers/GENERATION-WRITER-POSITION-EPOCH-TERM` | Empty. Where a primary's WAL starts, and the log's leader then. |
 //! | `epochs/EPOCH` | Empty. The database was written in that epoch, or restored if it is 0. |
 //! | `lossless-epochs/EPOCH` | Empty. The forced recovery before that epoch lost no WAL. |
 //! | `stream` | Whether, and where, the last stream has ended. |

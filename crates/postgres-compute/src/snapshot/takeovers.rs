@@ -14,15 +14,15 @@ use crate::error::Result;
 const TAKEOVER_DIRECTORY: &str = "takeovers";
 
 impl MetadataStore {
-    /// Records that no leader before the newest of `lineage` writes the WAL of `primary`, which
-    /// follows `log_end`. `lineage` must have been read before the fence that returned `log_end`.
+    /// Records the first leader of `lineage` that writes after `log_end`, where the WAL of `primary`
+    /// starts. The newest leader can be a later one, if this node has stalled since its fence.
     pub async fn record_takeover(
         &self,
         primary: PrimaryId,
         log_end: Position,
         lineage: &Lineage,
     ) -> Result<()> {
-        let Origin { epoch, term } = lineage.get_newest_origin().unwrap_or_default();
+        let Origin { epoch, term } = lineage.find_origin(log_end + 1).unwrap_or_default();
         let fields = [primary.generation, primary.writer, log_end.0, epoch, term];
         self.store_copies(&format_name(TAKEOVER_DIRECTORY, &fields), Default::default()).await
     }
@@ -140,6 +140,20 @@ mod tests {
                 expected_entries
             );
         }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn takeover_that_is_recorded_after_a_later_election_deletes_no_snapshot()
+    -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (store, _) = create_store(directory.path(), 1).await?;
+        let (mut terms, stalled_primary) =
+            (vec![(10, 7, 1), (100, 7, 2)], PrimaryId { generation: 0, writer: 0 });
+        store.record_takeover(stalled_primary, Position(10), &create_lineage(&terms)).await?;
+        terms.push((150, 8, 9));
+        store.delete_diverged_manifests(&create_lineage(&terms)).await?;
+        assert_eq!(store.list_consistent_positions().await?, [Position(100)]);
         Ok(())
     }
 
