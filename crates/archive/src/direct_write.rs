@@ -1,7 +1,7 @@
 //! Writes a large buffer without delaying other users of the disk.
 //!
 //! A buffered write reaches the device all at once when it is synced, and page reads then queue
-//! behind megabytes. See `journal/archive-writes.md`.
+//! behind megabytes. See `journal/design/archive/archive-writes.md`.
 
 use std::fs::File;
 use std::io;

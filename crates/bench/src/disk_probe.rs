@@ -46,7 +46,8 @@ impl DiskProbe {
     }
 
     /// Blocks while the disk still stalls after a preload of `page_count` pages. A device writes
-    /// back its cache for many seconds after acknowledging them (journal/slow-seconds.md).
+    /// back its cache for many seconds after acknowledging them
+    /// (journal/design/store/slow-seconds.md).
     pub fn wait_until_settled(mut self, page_count: u64) -> io::Result<()> {
         if self.file.as_memory_file().is_some() {
             return Ok(());

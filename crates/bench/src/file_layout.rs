@@ -1,5 +1,5 @@
-//! Estimates how large the stores' files grow during a run. `journal/page-faults.md` has the
-//! measurements behind the factors.
+//! Estimates how large the stores' files grow during a run. `journal/design/store/page-faults.md`
+//! has the measurements behind the factors.
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::PAGE_SIZE;

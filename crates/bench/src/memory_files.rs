@@ -2,7 +2,7 @@
 //!
 //! A disk's blocks exist before they are written. A file system in memory instead makes each block
 //! during its first write, which in a VM costs ten times as much as the write itself, even after
-//! `fallocate`. See `journal/page-faults.md`.
+//! `fallocate`. See `journal/design/store/page-faults.md`.
 
 use std::fs::{self, File};
 use std::io;

@@ -17,8 +17,8 @@ use crate::multiplexer::{
 };
 
 /// Returns whether the workers of one of `servers` share their connections. That saves the replicas
-/// a send for each worker and commit, and costs the server a thread switch (journal/fan-out.md).
-/// Only a shared connection can pass through a relay.
+/// a send for each worker and commit, and costs the server a thread switch
+/// (journal/design/log/fan-out.md). Only a shared connection can pass through a relay.
 pub fn should_multiplex(server_worker_count: u16, servers: &[ServerEntry]) -> bool {
     let worker_count: usize = servers.iter().map(|server| usize::from(server.worker_count)).sum();
     usize::from(server_worker_count) <= MAX_SUBSCRIPTIONS_PER_CONNECTION

@@ -1,6 +1,7 @@
 //! Takes the page faults of memory that a blocking caller is about to fill, on spare cores.
 //!
-//! In a virtual machine a first touch can cost 3 s for each GB. See `journal/restart-time.md`.
+//! In a virtual machine a first touch can cost 3 s for each GB. See
+//! `journal/design/store/restart-time.md`.
 
 use std::ops::Range;
 use std::sync::mpsc::{Sender, channel};

@@ -1,7 +1,7 @@
 //! Removes large files without stalling their disk.
 //!
 //! On a file system mounted with `discard`, freeing 16 MiB at once occupies the device for
-//! milliseconds. See `journal/disk-scheduling.md`.
+//! milliseconds. See `journal/design/store/disk-scheduling.md`.
 
 use std::fs::{self, File};
 use std::path::Path;

@@ -2,7 +2,7 @@
 //!
 //! It is aligned inside a plain allocation. glibc cannot reuse a freed aligned block for the next
 //! request of the same size, so aligned allocations fragment its heap without bound. See
-//! `journal/page-server-memory.md`.
+//! `journal/design/store/page-server-memory.md`.
 
 use std::ops::{Deref, DerefMut, Range};
 

@@ -1,7 +1,8 @@
 //! The CPU and disk time of a demand.
 //!
 //! The probe's bare steps give the relative costs of the operations, and a trial of the real servers
-//! gives their level. journal/sizing.md has the measurements behind the constants.
+//! gives their level. journal/design/operations/sizing.md has the measurements behind the
+//! constants.
 
 use serde::Serialize;
 use surgepage_bench::Options;

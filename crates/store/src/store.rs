@@ -411,7 +411,7 @@ impl Store {
     /// is at its limit. Returns whether it did.
     ///
     /// In a virtual machine this can take 6 ms, so call it only while no client reads. See
-    /// `journal/page-faults.md`.
+    /// `journal/design/store/page-faults.md`.
     pub fn prefault_region(&mut self) -> bool {
         let Catalog { totals, arena, .. } = &mut self.pages.catalog;
         arena.prefault_huge_page(totals.present_count as usize * PAGE_SIZE / SLAB_BYTES)

@@ -34,7 +34,7 @@ pub(crate) struct Stream {
 
 /// Creates a socket for `address`. A listener's connections inherit its congestion control.
 ///
-/// It prefers Reno, because BBR paces each reply with a timer (journal/socket-cpu.md).
+/// It prefers Reno, because BBR paces each reply with a timer (journal/design/store/socket-cpu.md).
 pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // A host that forbids Reno keeps its default, which costs only CPU time.

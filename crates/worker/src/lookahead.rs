@@ -2,7 +2,7 @@
 //!
 //! Indexing a large batch takes hundreds of milliseconds, and listing its pages a fiftieth of that.
 //! A page that is not listed is the same at the received position, so its reads need not wait. See
-//! `journal/read-isolation.md`.
+//! `journal/design/store/read-isolation.md`.
 
 use surgepage_format::{FileId, PageId, Position, mix_bits};
 use surgepage_protocol::planted_bug::PlantedBug;

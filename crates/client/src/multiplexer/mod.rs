@@ -1,6 +1,6 @@
 //! One connection to each log replica for the subscriptions of all workers of a page server. In a
 //! large cluster it passes through a relay: another page server, which carries the subscriptions
-//! of its group on its own connection (journal/relays.md).
+//! of its group on its own connection (journal/design/log/relays.md).
 
 mod connection;
 mod groups;

@@ -1,5 +1,5 @@
 //! Protects reads on a saturated core, first by moving them to other copies and then by slowing
-//! writers (journal/rated-load.md).
+//! writers (journal/measurements/rated-load.md).
 //!
 //! Indexing cannot be deferred. When it and reads together need more than the core, spending lag
 //! does not help, and the limit on receive lag acts only after reads have waited for 250 ms.
@@ -17,7 +17,8 @@ const RATE_FILTER_SECONDS: f64 = 0.5;
 const CONGESTION_FILTER_SECONDS: f64 = 0.1;
 
 /// The busy fractions of the core over which saturation rises from 0 to 1, and their filter. Reads
-/// must leave a core that slows down before its replay falls behind (journal/read-balancing.md).
+/// must leave a core that slows down before its replay falls behind
+/// (journal/design/client/read-balancing.md).
 const SATURATED_BUSY_FRACTIONS: Range<f64> = 0.75..1.0;
 const SATURATION_FILTER_SECONDS: f64 = 0.2;
 

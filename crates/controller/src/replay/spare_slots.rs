@@ -1,6 +1,6 @@
 //! Trades disk space for disk time. Spare image slots make writes longer, which matters once
 //! background requests are a noticeable load. A device takes scattered writes quickly into its cache,
-//! and stalls much later, when it writes them back (journal/slow-seconds.md).
+//! and stalls much later, when it writes them back (journal/design/store/slow-seconds.md).
 
 use std::ops::Range;
 

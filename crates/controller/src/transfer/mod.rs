@@ -1,4 +1,4 @@
-//! Confines repair and rebalancing to spare capacity (journal/spare-capacity.md).
+//! Confines repair and rebalancing to spare capacity (journal/design/control/spare-capacity.md).
 //!
 //! A new shard has two costs. Its records load its worker for good, so [`ShardAdmission`] decides
 //! whether it may start. Copying loads both ends for a while, so [`TransferPacer`] sets its rate.

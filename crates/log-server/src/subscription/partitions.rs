@@ -1,7 +1,7 @@
 //! Divides the live subscribers among threads, by connection.
 //!
 //! Each partition scans every batch and copies the records of its own shards. That repeats the
-//! cheapest part of the work, and no partition waits for another (journal/fan-out.md).
+//! cheapest part of the work, and no partition waits for another (journal/design/log/fan-out.md).
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;

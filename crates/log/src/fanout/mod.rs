@@ -16,7 +16,7 @@ use self::sink::{BatchSink, UNCONDITIONAL_ROUTE_COUNT};
 use crate::entry::Entry;
 
 /// A frame ends at the first change of position after this many bytes. A fan-out that is behind
-/// then still works within the CPU cache (journal/standby-source.md).
+/// then still works within the CPU cache (journal/design/log/standby-source.md).
 const FULL_FRAME_BYTES: usize = 60 << 10;
 
 /// From this many bytes on, a frame that cannot end yet is sent as a partial one.

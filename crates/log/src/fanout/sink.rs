@@ -1,7 +1,8 @@
 //! Copies the records of one batch to their subscribers.
 //!
 //! A record's number of subscribers is unpredictable, and known only after its hash. So records are
-//! staged, and each step runs for all of them without a branch on that number (journal/fan-out.md).
+//! staged, and each step runs for all of them without a branch on that number
+//! (journal/design/log/fan-out.md).
 
 use surgepage_format::{PageId, Position, RecordSink, Truncation};
 use surgepage_protocol::records::{encode_record_entry, encode_truncation_entry};

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 /// A sleeping worker's idle periods include its wake-ups. With half of this limit, it would keep
-/// sleeping at the rated load (journal/worker-loop.md).
+/// sleeping at the rated load (journal/design/store/worker-loop.md).
 const MAX_POLL_TIME: Duration = Duration::from_micros(300);
 
 /// The idle periods over which the mean is taken.

@@ -1,7 +1,7 @@
 //! The page table's entry for each ordinal.
 //!
 //! A stripe gets a dense array of entries only with its second page. That halves the memory of a
-//! one-page file. See `journal/small-files.md`.
+//! one-page file. See `journal/design/store/small-files.md`.
 
 use std::ops::{Index, IndexMut, Range};
 

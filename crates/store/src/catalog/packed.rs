@@ -1,7 +1,8 @@
 //! The pending pages that have not been used since a restart, in the form that the journal has.
 //!
 //! A packed page has no history. Its pending records are one run, one record after its stripe's
-//! snapshot, or both. Recovery only copies those, and sorts nothing. See `journal/restart-time.md`.
+//! snapshot, or both. Recovery only copies those, and sorts nothing. See
+//! `journal/design/store/restart-time.md`.
 //!
 //! The pages form an age queue of their own, which merges the stripes' runs and the records. An
 //! entry stays when its page is unpacked, and all the memory is freed once the queue is empty.

@@ -23,7 +23,7 @@ fn has_long_runs(extent: u64) -> bool {
 }
 
 /// When an image is expected to be replaced. Short-lived images share extents, which then become
-/// free in long runs. See `journal/slow-seconds.md`.
+/// free in long runs. See `journal/design/store/slow-seconds.md`.
 #[derive(Clone, Copy)]
 pub(crate) enum ImageLifetime {
     Long,

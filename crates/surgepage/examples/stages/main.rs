@@ -45,7 +45,8 @@ struct Arguments {
     #[arg(long, default_value = "3s")]
     duration: humantime::Duration,
     /// Keep the readers from sleeping. Over loopback the server's core pays for waking them, which
-    /// it does not for readers on other machines (journal/socket-cpu.md). It needs five free CPUs
+    /// it does not for readers on other machines (journal/design/store/socket-cpu.md). It needs
+    /// five free CPUs
     #[arg(long)]
     polling_readers: bool,
     /// The stages to run

@@ -1,4 +1,4 @@
-//! TLS 1.3 without per-connection buffers (journal/transport-security.md).
+//! TLS 1.3 without per-connection buffers (journal/design/operations/transport-security.md).
 //!
 //! rustls runs the handshake and derives every key. Through its kernel interface, this module then
 //! frames records as RFC 8446, section 5, specifies, and AWS-LC encrypts them straight from the

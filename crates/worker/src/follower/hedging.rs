@@ -1,4 +1,5 @@
-//! Decides when a worker also subscribes at its standby source (journal/standby-source.md).
+//! Decides when a worker also subscribes at its standby source
+//! (journal/design/log/standby-source.md).
 //!
 //! A commit needs only the faster follower, so a reader can know a position that a worker's primary
 //! source lacks.

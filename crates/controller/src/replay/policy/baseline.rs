@@ -1,4 +1,5 @@
-//! The baseline policies. They exist for comparison: journal/policy-comparison.md has their results.
+//! The baseline policies. They exist for comparison: journal/measurements/policy-comparison.md has
+//! their results.
 
 use std::time::Duration;
 
@@ -71,7 +72,7 @@ pub(super) struct WeightedPolicy {
 
 impl WeightedPolicy {
     const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-    // The best of the weights in journal/replay-controller.md.
+    // The best of the weights in journal/design/control/replay-controller.md.
     const INGEST_WEIGHT: f64 = 0.1;
     const LAG_WEIGHT: f64 = 0.5;
     const WAIT_WEIGHT: f64 = -0.1;

@@ -1,7 +1,7 @@
 //! The default policy: the slowest even pace of replay at which every page meets its deadline.
 //!
 //! A young backlog that will fit in memory is left alone until it nears the bound, because the burst may
-//! end first. journal/control-laws.md has the laws and the stability argument.
+//! end first. journal/design/control/control-laws.md has the laws and the stability argument.
 
 mod age_limit;
 mod backlog;

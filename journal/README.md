@@ -1,0 +1,124 @@
+# The journal
+
+Each design file records one decision: the problem, every option with its numbers, failed attempts and wrong guesses.
+A decision is current unless its line says that it is superseded. Figures are those of the code at the time of writing;
+[docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+
+Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their index](bugs/README.md).
+
+## The log
+
+- [Consensus: our own Raft core, and the stale-disk rule](design/log/log-consensus.md)
+- [The log's segment format](design/log/log-segments.md)
+- [Telling a lost log file from a trim](design/log/log-file-loss.md)
+- [Log throughput and fan-out](design/log/log-throughput.md)
+- [Fan-out to many workers](design/log/fan-out.md)
+- [Relays](design/log/relays.md)
+- [A standby log source](design/log/standby-source.md)
+- [New replicated state, and the lag bound across elections](design/log/replicated-annotations.md)
+- [The shard map of 4,000 workers](design/log/large-shard-maps.md)
+- [Bulk writers, caps and what clients see](design/log/bulk-writers.md)
+
+## The store and its worker
+
+- [The design of the page store, format version 3](design/store/store-design.md)
+- [The second store: records grouped by page](design/store/grouped-records.md)
+- [The page store: one back-linked journal instead of grouped runs](design/store/page-store.md). **Superseded** by [grouped-records.md](design/store/grouped-records.md).
+- [The store's CPU time](design/store/store-cpu.md)
+- [Binding a page server's files to each other](design/store/store-provenance.md)
+- [The restart of a large store](design/store/restart-time.md)
+- [The memory of one-page files](design/store/small-files.md)
+- [What a read from disk costs](design/store/direct-reads.md)
+- [Keeping background I/O out of the way of reads](design/store/disk-scheduling.md)
+- [Page faults on the worker thread](design/store/page-faults.md)
+- [Keeping the whole page server within its memory limit](design/store/page-server-memory.md)
+- [A full page-server disk, and leases that exhaust a resource](design/store/full-page-server-disk.md)
+- [Slow seconds on a real disk](design/store/slow-seconds.md)
+- [Reads beside other clients' work](design/store/read-isolation.md)
+- [What a read costs between the sockets](design/store/socket-cpu.md)
+- [Idle connections, and clients that stop reading](design/store/stalled-connections.md)
+- [A worker core that the simulator steps](design/store/worker-core.md)
+- [The worker's loop](design/store/worker-loop.md)
+- [Loading shards](design/store/shard-loading.md)
+
+## Replay, pushback and placement
+
+- [The control laws](design/control/control-laws.md)
+- [Replay by deadline](design/control/deadline-replay.md)
+- [The replay controller](design/control/replay-controller.md). **Superseded** by [deadline-replay.md](design/control/deadline-replay.md).
+- [Replay in an overrun, and a disk with a quota](design/control/overrun-control.md)
+- [Pushback](design/control/pushback.md)
+- [Pushback with 4,000 workers](design/control/pushback-at-scale.md)
+- [Receive lag](design/control/receive-lag.md)
+- [Truncation while memory stops writers](design/control/truncation-under-pushback.md)
+- [Slow and half-connected nodes](design/control/slow-nodes.md)
+- [Moving shards](design/control/placement.md)
+- [Repair on spare capacity](design/control/spare-capacity.md)
+
+## The client
+
+- [A writer's retries and sequence numbers](design/client/client-appends.md)
+- [How the client hides a failed copy, and what a read costs it](design/client/client-reads.md)
+- [Balancing reads by replay pressure](design/client/read-balancing.md)
+- [Reads beyond capacity](design/client/read-overload.md)
+- [The epoch lease, and how addresses spread](design/client/epoch-lease-and-address-discovery.md)
+
+## The archive
+
+- [Snapshots plus log](design/archive/archive.md)
+- [One owner for each archive](design/archive/archive-ownership.md)
+- [Rebuilding from the archive at 4,000 workers](design/archive/archive-shard-log.md)
+- [Writing a directory archive on the disk that serves reads](design/archive/archive-writes.md)
+
+## PostgreSQL
+
+- [Running stock PostgreSQL on the cluster](design/postgres/postgres-compute-node.md)
+- [Speed of PostgreSQL compute nodes](design/postgres/postgres-compute-speed.md)
+- [PostgreSQL's files without WAL](design/postgres/postgres-files-without-wal.md)
+- [WAL records above the batch size](design/postgres/postgres-large-records.md)
+- [A page cache and read-ahead on compute nodes](design/postgres/postgres-page-cache.md)
+- [PostgreSQL redo, one page at a time](design/postgres/postgres-redo.md)
+- [Replay speed on real WAL](design/postgres/postgres-replay-speed.md)
+- [Settings, backups, takeover and minor versions](design/postgres/postgres-settings-and-takeover.md)
+- [Start time with old SLRU segments](design/postgres/postgres-start-time.md)
+- [Proving that a primary continues the log](design/postgres/postgres-stream-continuity.md)
+- [Old WAL and slots on a node that starts empty](design/postgres/postgres-wal-history.md)
+
+## Operations, tools and tests
+
+- [The method of `bench`](design/operations/bench-method.md)
+- [What the benchmark measures](design/operations/benchmark-conditions.md)
+- [The checker](design/operations/checker.md)
+- [The load generator](design/operations/load-generator.md)
+- [Descriptors and extreme input](design/operations/input-limits.md)
+- [Monitoring and live controls](design/operations/monitoring.md)
+- [Ids that outlive their process or their log](design/operations/process-identity.md)
+- [Sizing](design/operations/sizing.md)
+- [Where roles are checked, and what TLS costs](design/operations/transport-security.md)
+- [What the simulator covers](design/operations/simulator-coverage.md)
+
+## Measurements
+
+- [The baseline](measurements/baseline.md)
+- [Why the published figures moved](measurements/benchmark-variation.md)
+- [Testing the fixes after commit 5d2b380, and their cost](measurements/correctness-fixes.md)
+- [The independent check of the promises](measurements/fault-runs.md)
+- [The full-rate run on Zen 5](measurements/full-rate-runs.md)
+- [Other workloads against 2a70dea](measurements/other-workloads.md)
+- [Comparing the replay policies](measurements/policy-comparison.md)
+- [The standard runs on the new store, and the saturation guard](measurements/rated-load.md)
+- [Sizing the rehearsal](measurements/rehearsal.md)
+- [Earlier runs with many page servers](measurements/scale-out-runs.md). **Superseded** by [relays.md](design/log/relays.md).
+- [Reads during single failures](measurements/single-failures.md)
+
+## Reviews
+
+- [A model's check of the changed tests, and of intermittent failures](reviews/changed-tests.md)
+- [Code review](reviews/code-review.md)
+- [A model review of the store's version 2 and the robustness fixes](reviews/second-model-review.md)
+- [What deletes, trims or overwrites](reviews/deletions.md)
+- [Faults that other page servers have had](reviews/known-faults.md)
+- [Open bugs and leads](reviews/open-bugs-and-leads.md)
+- [Suspicions about PostgreSQL that lost no data](reviews/postgres-promotion-leads.md)
+- [Intermittent failures of the PostgreSQL tests](reviews/postgres-test-races.md)
+- [Page changes that PostgreSQL does not log](reviews/postgres-unlogged-changes.md)

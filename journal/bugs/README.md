@@ -1,0 +1,444 @@
+# Fixed bugs
+
+Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bug-index` writes this page.
+
+## archive
+
+- [Deletions in a directory archive were not synced](archive/bug-archive-deletions-not-synced.md)
+- [A kill could leave an archive directory without group write permission](archive/bug-archive-directory-keeps-initial-mode.md)
+- [One false 404 made an archive count as missing](archive/bug-archive-false-404-for-identity.md)
+- [A load from the archive held one page's whole history in memory](archive/bug-archive-load-holds-whole-page-history.md)
+- [Retention deleted a good snapshot for a damaged one](archive/bug-archive-retention-trusts-unread-snapshot.md)
+- [Intact page servers erased the database after `archive create`](archive/bug-backup-archive-create-erases-stores.md)
+- [Overlapping exports mixed two positions](archive/bug-backup-concurrent-exports-mix.md)
+- [`archive create` succeeded without an archive](archive/bug-backup-create-ignores-409.md)
+- [A repeated `export` succeeded without its files](archive/bug-backup-export-resume-trusts-files.md)
+- [A lost pin let a slot's WAL expire](archive/bug-backup-known-j5-lost-pin.md)
+- [An upgrade adopted another cluster's store of 0.1.0](archive/bug-backup-known-j8-foreign-store.md)
+- [Lost replies expired the archive's history early](archive/bug-backup-lost-replies-expire-history.md)
+- [Retention deleted another archive under `staging/`](archive/bug-backup-nested-archive-deleted.md)
+- [`archive position` was late on S3](archive/bug-backup-position-after-time.md)
+- [A resumed `restore` mixed two clusters' pages](archive/bug-backup-resume-mixes-sources.md)
+- [A snapshot omitted pages after its shard moved away and back](archive/bug-backup-snapshot-skips-pages-after-move.md)
+- [Expired log was taken for lost log](archive/bug-backup-stale-log-start-stops-uploads.md)
+- [One 404 made retention delete the only snapshot](archive/bug-backup-transient-404-deletes-snapshot.md)
+- [An obsolete load from the archive retained history until writers stopped](archive/bug-core-archive-load-stops-writers.md)
+- [A false listing of `pins/` deleted WAL that recovery needed](archive/bug-core-pin-miss-loses-database.md)
+- [A pass that missed a pin deleted a slot's WAL](archive/bug-core-pin-skipped-once.md)
+- [A snapshot from before a new archive's log blocked its range](archive/bug-core-snapshot-before-new-archive.md)
+- [A cluster with a custom record format could not be restored or exported](archive/bug-custom-format-has-no-restore.md)
+- [A delayed write moved `log-start` back](archive/bug-delayed-log-start-put.md)
+- [Archives of earlier releases can be incomplete without a trace](archive/bug-earlier-archives-cannot-be-verified.md)
+- [`export` failed for a high block number](archive/bug-export-fails-for-high-blocks.md)
+- [Unmounted disks started a new cluster](archive/bug-history-known-3-unmounted-archive.md)
+- [`restore` and `export` split an atomic batch](archive/bug-history-known-5-restore-inside-batch.md)
+- [Every replica lacked a segment that the archive had](archive/bug-history-known-7-missing-segment.md)
+- [Shards without any copy waited before their load from the archive](archive/bug-history-known-9-archive-load-behind-peer-copies.md)
+- [A rebuild copied each truncation once for every shard](archive/bug-input-truncations-multiply-in-archive-rebuild.md)
+- [A writer restarts a large batch on a link that loses packets](archive/bug-lossy-link-restarts-uploads.md)
+- [Replicas that had moved in an outage lost an archive that returned at another URL](archive/bug-new-archive-url-after-moves-stops-log.md)
+- [A new archive was not restorable while one page server was down](archive/bug-new-archive-waits-for-dead-server.md)
+- [An export that was interrupted in its first sync could not resume](archive/bug-ops-export-resume-refused.md)
+- [A lease from before a new archive blocked every rebuild](archive/bug-ops-lease-blocks-rebuild-from-new-archive.md)
+- [A new archive got no snapshots from workers without pages](archive/bug-ops-new-archive-never-restorable.md)
+- [Under `no_archive`, a move dropped imported pages](archive/bug-ops-no-archive-after-import.md)
+- [`restore` succeeded for a target that had started](archive/bug-ops-restore-into-used-target.md)
+- [`archive position` was early by the length of an outage](archive/bug-position-early-after-outage.md)
+- [`archive position` failed for a restorable time](archive/bug-position-fails-without-segments.md)
+- [`archive position` read a time with an offset as UTC](archive/bug-position-ignores-utc-offset.md)
+- [Subscribers never got trimmed log from a slow archive](archive/bug-record-slow-archive-blocks-catch-up.md)
+- [A restore omitted a named object that the store did not list](archive/bug-restore-omits-unlisted-object.md)
+- [`restore` panicked on an S3 directory marker](archive/bug-restore-panics-on-directory-marker.md)
+- [A PostgreSQL cluster did not start on SeaweedFS](archive/bug-s3-chunk-taken-for-log-segment.md)
+- [The log was trimmed behind a segment that was never durable](archive/bug-sync-archive-sync-error-trims-log.md)
+- [`export` succeeded although a write had failed](archive/bug-sync-export-misses-write-error.md)
+- [Each retry of a failing snapshot left its packs](archive/bug-t3ops-failing-snapshot-fills-archive.md)
+- [A retried snapshot of a lost archive blocked the new one](archive/bug-t3ops-late-snapshot-blocks-new-archive.md)
+- [`archive position` was early by an outage that a restart ended](archive/bug-t3ops-position-early-after-key-change.md)
+- [`archive position` failed for a retained time after an idle period](archive/bug-t3ops-position-fails-after-idle-log.md)
+- [`archive range` printed an oldest position inside a batch](archive/bug-t3ops-range-starts-inside-batch.md)
+- [`archive position` was early by an outage if a paused follower uploaded the backlog](archive/bug-t4ops-position-early-after-paused-uploader.md)
+- [One damaged segment made `archive range` print nothing](archive/bug-t4ops-range-fails-on-damaged-segment.md)
+- [One damaged, superseded manifest stopped snapshots, retention and exports](archive/bug-t7ops-old-damaged-manifest-stops-snapshots.md)
+- [Replicas that moved one at a time during an outage of the archive stopped the log](archive/bug-t7rec-moves-in-archive-outage.md)
+- [A PostgreSQL restore wrote three objects for each commit](archive/bug-t8ops-restore-writes-objects-per-commit.md)
+- [An I/O error on a shard's newest manifest stopped its snapshots](archive/bug-unreadable-manifest-stops-snapshots.md)
+
+## client
+
+- [Invalid UTF-16 was saved as U+FFFD](client/bug-append-replaces-lone-surrogate.md)
+- [Python's `close` blocked for ever behind a waiting `submit`](client/bug-clients-close-blocks-behind-submit.md)
+- [A repeated `close` succeeded after the first had discarded batches](client/bug-clients-close-retry-reports-success.md)
+- [A pinned client subscribed to a new epoch](client/bug-clients-pinned-subscription-follows-new-epoch.md)
+- [A revoked node kept the connections that others had opened](client/bug-clients-revoked-node-keeps-connections.md)
+- [Cancelled reads kept a subscription on a silent replica](client/bug-clients-subscription-cancel-no-failover.md)
+- [A subscription never passed a batch whose transfer took over 2 s](client/bug-clients-subscription-large-batch.md)
+- [A delayed copy of a request undid a later request](client/bug-delayed-renewal-ends-lease.md)
+- [`get_file_size` returned one copy's permanent error](client/bug-file-size-fails-with-one-copy.md)
+- [The old log answered a position of the new log](client/bug-history-known-1-position-without-epoch.md)
+- [`close` succeeded although discarded batches were aborted](client/bug-input-close-hides-aborted-batches.md)
+- [A read reported a final error while the intact copy was only down](client/bug-input-corrupt-error-while-other-copy-is-down.md)
+- [False replies to a resent sequence number](client/bug-input-j10-sequence-replies.md)
+- [An interrupted Python subscription skipped a batch](client/bug-interrupted-subscription-skips-batch.md)
+- [A large batch of existing pages waited forever](client/bug-large-batch-waits-forever.md)
+- [A read without a position failed as `too_old`](client/bug-latest-read-fails-as-too-old.md)
+- [The clients' references overstated a lease's duration](client/bug-lease-duration-overstated.md)
+- [A read cap did not limit new clients](client/bug-new-client-ignores-read-cap.md)
+- [A pinned client's calls succeeded in a new epoch](client/bug-pinned-renewal-follows-new-epoch.md)
+- [A writer behind a slow uplink with a deep queue resent its batch for ever](client/bug-queued-uplink-resends-batch.md)
+- [One `get_pages` returned pages of two logs](client/bug-read-mixes-epochs.md)
+- [`read_range` after `read_batch` skipped batches](client/bug-read-range-skips-batches.md)
+- [`close` succeeded although every discarded batch had failed](client/bug-record-close-hides-lost-batches.md)
+- [A name whose first address was silent could not be reached](client/bug-silent-first-address.md)
+- [A waiting `submit` overtook a refused batch](client/bug-submit-overtakes-refusal.md)
+- [A subscription that every replica refused never failed](client/bug-subscribe-before-start-position.md)
+- [A subscription was fenced after a leader change](client/bug-subscription-fenced-after-leader-change.md)
+- [A subscription never opened while round trips took a second](client/bug-t11rec-subscription-times-out-on-long-round-trips.md)
+- [Open: a replica that is down during a claim lists former addresses](client/bug-t13log-replica-down-during-claim-misleads-clients.md)
+- [An ended lease of 0.1.0 is "never granted"](client/bug-t1ops-old-lease-renewal-invalid.md)
+- [After an upgrade, another batch with a saved sequence number was acknowledged](client/bug-t3rec-resend-after-upgrade-acknowledged.md)
+- [`get_file_size` kept waiting for silent copies after their shard had moved](client/bug-t7rec-file-size-waits-for-silent-copy.md)
+- [`get-page --position` failed because one copy lagged](client/bug-t7rec-get-page-fails-on-lagging-copy.md)
+- [Clients that started together each got most of a read cap](client/bug-t7rec-new-clients-each-get-whole-read-cap.md)
+
+## log
+
+- [Replicas forgot a claim at a restart](log/bug-backup-claim-unseen-in-outage.md)
+- [One shared address let the old replicas keep the archive](log/bug-backup-claim-with-shared-address.md)
+- [`archive claim` compared only the ends of two logs](log/bug-claim-compares-only-log-ends.md)
+- [`archive claim` dropped the unarchived log of stopped replicas](log/bug-claim-drops-log-of-stopped-replicas.md)
+- [`archive claim` lost an append that the old cluster acknowledged during the claim](log/bug-claim-loses-append-after-its-check.md)
+- [`archive claim` missed log of the old replicas](log/bug-claim-misses-old-log.md)
+- [`archive claim` takes a replica's former directory for its log (open)](log/bug-claim-trusts-outdated-directory.md)
+- [A clone of the only replica took the archive](log/bug-clone-of-only-replica-takes-archive.md)
+- [A compact custom format's batch skipped the index check](log/bug-compact-batch-skips-index-check.md)
+- [A restart skipped a new epoch's wait for leases](log/bug-core-epoch-gate-restart.md)
+- [Under `no_archive`, a replaced disk served restored pages as unwritten](log/bug-core-no-archive-disk-replaced.md)
+- [A 404 for the owner let a copy take the archive](log/bug-core-owner-not-found.md)
+- [Re-replication filled the survivors' memory](log/bug-core-rereplication-stops-writers.md)
+- [Three replicas reuse a position after one empty and one older disk](log/bug-core-three-replicas-empty-plus-older.md)
+- [After pushback, a writer never sent its truncation](log/bug-core-truncation-after-pushback-unsent.md)
+- [A delayed fence could replace its own repetition](log/bug-delayed-fence-replaces-its-repetition.md)
+- [An empty replica of a copy served during an outage of the archive](log/bug-empty-replica-of-copy-serves-in-outage.md)
+- [Fenced replicas served again if the archive's new path was not mounted](log/bug-fenced-replicas-serve-with-unmounted-new-url.md)
+- [A follower under `no_archive` trimmed at the word of a leader with an archive](log/bug-follower-trims-without-an-archive.md)
+- [Two older disks lose a saved record](log/bug-history-known-2-two-older-disks.md)
+- [A truncation hung behind refused appends](log/bug-history-known-8-truncation-behind-refused-appends.md)
+- [Small batches with truncations hung after 256 KiB in total](log/bug-history-truncation-reserve-exhausted.md)
+- [One commit record stopped every page server](log/bug-input-commit-record-exceeds-frame-limit.md)
+- [Pipelined control requests stalled the leader](log/bug-input-pipelined-requests-stall-leader.md)
+- [Unread subscriptions ignored the limit on unread replies](log/bug-input-stalled-subscriptions-exceed-limit.md)
+- [A rebuilt page server took itself for diverged](log/bug-lagging-replica-gives-wrong-origin.md)
+- [A flipped bit is taken for a torn tail](log/bug-log-bit-flip-taken-for-torn-tail.md)
+- [Five replicas lose a record with one empty and one older disk](log/bug-log-empty-plus-older-disk.md)
+- [A log that restarts of 0.1.0 had filled stayed full after the upgrade](log/bug-log-filled-by-old-restarts.md)
+- [A full follower never trims](log/bug-log-full-follower-never-trims.md)
+- [Control entries use up a full log's reserve](log/bug-log-full-log-reserve-deadlock.md)
+- [A large batch on a slow link causes endless elections](log/bug-log-large-batch-election-livelock.md)
+- [A missing segment of 0.1.0 counts as trimmed](log/bug-log-missing-segment-of-first-release.md)
+- [A replica moves back to an outdated disk and mark](log/bug-log-move-back-outdated-mark.md)
+- [A frame names an unsaved position as saved](log/bug-log-subscription-saved-field.md)
+- [Two empty disks restart the log in the same epoch](log/bug-log-two-empty-disks-same-epoch.md)
+- [A start on mount points makes the real disks stale](log/bug-log-unmounted-start-overwrites-mark.md)
+- [Replicas that moved at once served without a claim if the archive's new path was not mounted](log/bug-moved-replicas-serve-with-unmounted-new-url.md)
+- [A client beside a follower changes its route for ever while the link to the leader is congested](log/bug-nearby-follower-keeps-route-changing.md)
+- [A new archive gets no log if the only replica with its start loses its disk](log/bug-new-archive-start-lost-with-replica.md)
+- [A new log leader cancelled the re-replication of a dead page server](log/bug-new-leader-cancels-rereplication.md)
+- [A new leader restarted a dead exclusive writer's 8 s](log/bug-new-leader-forgets-idle-time.md)
+- [Older disks reused the term of the records that they had lost](log/bug-older-disks-reuse-a-term.md)
+- [The only replica could not claim the archive after an earlier move](log/bug-only-replica-cannot-claim-after-earlier-move.md)
+- [The only replica was replaced while its old process lived](log/bug-only-replica-replaced-while-it-runs.md)
+- [The old replicas acknowledged appends after `archive claim`](log/bug-ops-claim-does-not-fence.md)
+- [A batch of many sparse pages deposed each leader](log/bug-oversized-batch-deposes-leaders.md)
+- [One range record of a custom format blocks each leader in turn](log/bug-range-record-blocks-leaders.md)
+- [One subscriber of a hanging archive stopped page servers](log/bug-record-archive-subscriber-stalls-page-servers.md)
+- [A delayed `open_writer` fences the live writer](log/bug-record-delayed-open-fences-writers.md)
+- [A client that alone could not reach the leader lost or could not open its exclusive writer](log/bug-record-exclusive-open-not-forwarded.md)
+- [A refused replacement cuts off a healthy replica](log/bug-record-refused-replace-takes-effect.md)
+- [Two majorities after a replacement](log/bug-record-replace-replica-split-brain.md)
+- [A replaced log replica uploaded a segment of lost records after a forced recovery](log/bug-replaced-replica-uploads-lost-records.md)
+- [Frequent leader changes kept retention from running](log/bug-retention-starved-by-leader-changes.md)
+- [`subscribe_to_shards` never passed a position with over 64 MiB of entries](log/bug-shard-subscription-large-position.md)
+- [Slow subscribers stopped a replica's fast subscribers while they caught up](log/bug-slow-subscribers-starve-fast-ones.md)
+- [The replica that stayed never followed a claimed move](log/bug-stayed-replica-never-follows-claimed-move.md)
+- [An unreadable sector of the log was never repaired](log/bug-sync-log-unreadable-sector.md)
+- [A log replica could not start on a full XFS file system](log/bug-sync-replica-start-on-full-xfs.md)
+- [Elections never finish with slow syncs](log/bug-sync-slow-disk-election-livelock.md)
+- [A clone took the archive once one of its replicas started empty](log/bug-t10log-clone-with-empty-replica-takes-archive.md)
+- [After an announced move, a majority that moved at once served without a claim](log/bug-t10log-two-moved-replicas-after-earlier-move.md)
+- [Subscribers on a slow link reset each other](log/bug-t11rec-slow-subscribers-reset-each-other.md)
+- [Open: a claim by a log that is trimmed past the archive's end compares nothing](log/bug-t13log-claim-skips-trimmed-log.md)
+- [Open: restarted page servers accept the move of a paused only replica](log/bug-t13log-restarted-servers-accept-move-of-paused-replica.md)
+- [Batches with a truncation passed memory pushback until the index was full](log/bug-t2log-exempt-batches-exhaust-memory.md)
+- [Slow subscribers made a fast one fail](log/bug-t2log-slow-subscribers-fail-others.md)
+- [After a leader change, full page servers never reached a saved truncation](log/bug-t2log-truncation-stuck-after-leader-change.md)
+- [A log replica with a full disk exited at its upgrade](log/bug-t2log-upgrade-fails-on-full-log-disk.md)
+- [A follower that had missed a trim blocked the log after a reboot](log/bug-t3core-full-follower-blocks-reboot.md)
+- [Replicas that moved at once found no leader, if one had been replaced before](log/bug-t3ops-move-at-once-after-replace.md)
+- [A subscription's `too_old` named a wrong oldest position](log/bug-t3rec-subscription-too-old-wrong-position.md)
+- [Any change of a cap forgave the debt of every write cap](log/bug-t7rec-cap-change-resets-debt.md)
+- [A writer that was idle for 10 s passed its write cap](log/bug-t7rec-idle-writer-bypasses-write-cap.md)
+- [A majority that had moved at once served without a claim](log/bug-t9log-majority-moves-without-claim.md)
+- [Large batches and brief sessions took the other writers' share](log/bug-unequal-writer-shares.md)
+- [A replica did not start if opening a segment failed with `EIO`](log/bug-unopenable-segment-stops-replica.md)
+- [A replica did not start if its recovery needed an unreadable block](log/bug-unreadable-block-stops-replica-start.md)
+- [The witness was missing together with the data's mount](log/bug-witness-on-data-mount.md)
+
+## operations
+
+- [Forced recovery ignores archived log after a gap](operations/bug-backup-force-recover-upload-gap.md)
+- [An interrupted `certificates create` left an authority without a key](operations/bug-certificates-create-loses-key.md)
+- [`certificates create` overwrote the authority's key](operations/bug-certificates-create-overwrites-key.md)
+- [Delayed requests to single nodes undid later changes](operations/bug-delayed-operator-requests.md)
+- [No forced recovery was possible if a page server's replacement had a new address](operations/bug-force-recover-ignores-new-server-address.md)
+- [`log force-recover` took a prefix of the surviving log for another log](operations/bug-force-recover-names-no-obsolete-replica.md)
+- [The runbook for a forced recovery lacked the steps for new machines](operations/bug-force-recover-on-new-machines-needs-claim.md)
+- [`log force-recover` took an absent archive or page server for a lost one](operations/bug-force-recover-takes-absence-for-loss.md)
+- [A forced recovery and an unconfirmed store of 0.1.0 waited for each other](operations/bug-force-recover-waits-for-unconfirmed-store.md)
+- [An idle Python client reported healthy nodes as down](operations/bug-idle-client-status-reports-nodes-down.md)
+- [`init` did not sync its systemd units](operations/bug-init-does-not-sync-units.md)
+- [An expired credential kept its connections](operations/bug-input-j31-expired-credential.md)
+- [A page server's credential could replicate and append](operations/bug-input-j32-page-server-credential-replicates.md)
+- [A page server with another `record_format` served wrong pages](operations/bug-input-page-server-with-other-record-format.md)
+- [A replica with another `record_format` led the log](operations/bug-input-replica-with-other-record-format.md)
+- [Turning `enable_test_features` off stopped replay](operations/bug-input-test-features-off-stops-replay.md)
+- [`inspect` called an intact store of 0.1.0 corrupt](operations/bug-inspect-calls-old-store-corrupt.md)
+- [Forced recovery proceeds against a different archive](operations/bug-log-force-recover-diverged-archive.md)
+- [Forced recovery moves the term back](operations/bug-log-force-recover-lost-vote.md)
+- [Forced recovery asks to erase the last copies](operations/bug-log-force-recover-no-archive.md)
+- [Forced recovery and `archive create` need each other](operations/bug-ops-force-recover-without-archive.md)
+- [A stalled reader of standard error stopped a node](operations/bug-process-stderr-blocked.md)
+- [An upgraded page server was ready while it refused every client](operations/bug-ready-while-refusing-clients.md)
+- [The horizon is past the recovered log](operations/bug-record-force-recover-horizon-past-end.md)
+- [Forced recovery keeps the epoch](operations/bug-record-force-recover-keeps-epoch.md)
+- [The runbook lacked the remedy for a rolling restart that changes every address](operations/bug-rolling-rename-stalls.md)
+- [A shutdown that waited for a lost archive never ended](operations/bug-shutdown-hangs-after-archive-create.md)
+- [`ok-to-stop` counted a node that had stopped storing the log](operations/bug-sync-ok-to-stop-with-stalled-disk.md)
+- [`ok-to-stop` counts a lagging follower](operations/bug-t1core-ok-to-stop-with-lagging-follower.md)
+- [A rollback to 0.1.0 erases saved log](operations/bug-t1ops-rollback-erases-log.md)
+- [A forced recovery named no remedy for a survivor of an earlier release](operations/bug-t3ops-force-recover-old-survivor.md)
+- [Three more ways in which a copy or a move met another cluster's addresses](operations/bug-t4ops-copies-and-moves.md)
+- [A copy at the former addresses of moved replicas followed its original](operations/bug-t7ops-copy-at-former-addresses.md)
+- [`log force-recover` counted a log that was about to be trimmed as complete](operations/bug-t7ops-force-recover-ignores-pending-trim.md)
+- [`log force-recover` relied on sources that it had not checked](operations/bug-t7ops-force-recover-trusts-sources.md)
+- [`log force-recover` verified only the newest snapshots](operations/bug-t9log-force-recover-skips-snapshot-of-history.md)
+- [`log force-recover` took any archive error of the survivor for a lost archive](operations/bug-t9log-force-recover-takes-any-error-for-lost-archive.md)
+- [`log force-recover` had the last copies erased for a log that it had not read](operations/bug-t9log-force-recover-trusts-unread-log.md)
+
+## postgres
+
+- [An archive at a new URL never got the PostgreSQL database](postgres/bug-backup-postgres-new-archive-has-no-database.md)
+- [A new archive lacked the chunks of files from 64 KiB to 1 MiB](postgres/bug-backup-postgres-new-archive-lacks-chunks.md)
+- [A running read node could not be promoted after `archive create`](postgres/bug-backup-postgres-promote-fails-after-create.md)
+- [`archive range` failed on a new archive](postgres/bug-backup-postgres-range-fails-after-create.md)
+- [A long restore of a running cluster failed](postgres/bug-backup-postgres-restore-loses-chunks.md)
+- [A cancel during the save of a slot consumed its rows](postgres/bug-cancelled-get-changes-consumes-rows.md)
+- [A commit logged a page of a relation that it had not locked](postgres/bug-commit-logs-page-without-lock.md)
+- [WAL with a zeroed record is saved](postgres/bug-core-wal-zeros-accepted.md)
+- [`CREATE DATABASE` corrupted a GIN index of over 46 MiB](postgres/bug-create-database-corrupts-gin-page.md)
+- [A start that failed after its takeover hid the configuration of a later `end-stream`](postgres/bug-failed-takeover-keeps-stale-configuration.md)
+- [An idle replication slot kept every page snapshot](postgres/bug-idle-slot-keeps-page-snapshots.md)
+- [An import without a manifest accepted emptied files, and a compute node's directory](postgres/bug-import-accepts-emptied-file.md)
+- [An import did not check a backup whose WAL changes a relation map](postgres/bug-import-skips-check-after-map-change.md)
+- [The loss of a shutdown's snapshot emptied unlogged tables without an error](postgres/bug-lost-shutdown-snapshot-empties-unlogged-tables.md)
+- [Nothing created `hosts/HOST` for an added page server or a moved replica](postgres/bug-new-host-has-no-files.md)
+- [A delayed metadata snapshot of lost WAL stopped every later primary](postgres/bug-old-primary-publishes-lost-metadata.md)
+- [`import --online` zeroed a live page under a trailing hole](postgres/bug-online-import-zeroes-last-hole.md)
+- [A copy without holes turned unwritten pages into zero pages](postgres/bug-ops-import-ignores-changed-holes.md)
+- [Pages imported into a started cluster read as unwritten](postgres/bug-ops-import-into-started-cluster.md)
+- [An imported partial page made every base backup fail](postgres/bug-partial-page-fails-base-backups.md)
+- [After one bad `ALTER SYSTEM`, reloaded edits were not saved](postgres/bug-pgfail-bad-alter-system-drops-later-edits.md)
+- [A failed `pg_logical_slot_get_changes` consumed its rows](postgres/bug-pgfail-failed-get-changes-consumes-rows.md)
+- [A new primary fenced the old one, opened and exited](postgres/bug-pgfail-known-13-old-slru-chunk.md)
+- [The stream refused the true primary after the documented import](postgres/bug-pgfail-known-28-stream-refuses-true-primary.md)
+- [A lost archive lost the PostgreSQL database](postgres/bug-pgfail-lost-archive-loses-database.md)
+- [A running read node could not be promoted after `archive create`](postgres/bug-pgfail-new-archive-blocks-promotion.md)
+- [An archive at a new URL never got the PostgreSQL database](postgres/bug-pgfail-new-archive-has-no-database.md)
+- [A new archive lacked the chunks of files from 64 KiB to 1 MiB](postgres/bug-pgfail-new-archive-lacks-user-file-chunk.md)
+- [A promotion fenced the primary and then crashed](postgres/bug-pgfail-promotion-at-wal-page-end.md)
+- [Losing the primary's data directory deleted the cluster's files and slots](postgres/bug-pgfail-removed-directory-deletes-cluster-files.md)
+- [A renamed file above 1 MiB was lost under both names](postgres/bug-pgfail-renamed-large-file-lost.md)
+- [A replaced primary returned stale large objects](postgres/bug-pgfail-replaced-primary-reads-large-object.md)
+- [A restore had a commit, but not the `ALTER SYSTEM` before it](postgres/bug-pgfail-restore-omits-acknowledged-configuration.md)
+- [A root agent wrote through a link that PostgreSQL's account made](postgres/bug-pgfail-root-agent-follows-link.md)
+- [One SIGTERM during a start erased unlogged tables](postgres/bug-pgfail-sigterm-during-start-loses-unlogged.md)
+- [A relation file that vanished locally was lost for every later node](postgres/bug-pgfail-snapshot-omits-removed-file.md)
+- [A `log_directory` that cannot be created passed both checks](postgres/bug-pgfail-unstartable-setting-passes-checks.md)
+- [`ALTER SYSTEM` failed on a read node whose promotion had failed](postgres/bug-pgmeta-alter-system-after-failed-promotion.md)
+- [`ALTER SYSTEM` could not switch to a new certificate and key](postgres/bug-pgmeta-alter-system-certificate-pair.md)
+- [A prepared transaction whose file failed its CRC was dropped](postgres/bug-pgmeta-damaged-prepared-transaction.md)
+- [A start that failed after its registration changed the next one](postgres/bug-pgmeta-failed-start-changes-next-start.md)
+- [No primary started after a forced recovery and the loss of the archive](postgres/bug-pgmeta-forced-recovery-and-lost-archive.md)
+- [Only the archive had an import's metadata](postgres/bug-pgmeta-import-metadata-only-in-archive.md)
+- [An import without a manifest accepted a source that lacked whole relations](postgres/bug-pgmeta-import-misses-absent-relation.md)
+- [A snapshot could keep the length of a truncated segment](postgres/bug-pgmeta-listing-races-truncation.md)
+- [A new primary's local copy lacked the WAL of its slots](postgres/bug-pgmeta-new-primary-lacks-slot-wal.md)
+- [`restore` refused the newest position of `archive range`](postgres/bug-pgmeta-range-ends-inside-record.md)
+- [A read node exited after a long pause](postgres/bug-pgmeta-read-node-exits-after-long-pause.md)
+- [A restore had an old version of a file that changed twice](postgres/bug-pgmeta-restore-has-old-user-file.md)
+- [Retention deleted the files of a stock server's shutdown](postgres/bug-pgmeta-retention-deletes-stock-shutdown.md)
+- [PostgreSQL's account could win the race against a root agent's check for links](postgres/bug-pgmeta-root-agent-link-race.md)
+- [A start failed on the previous server's socket lock](postgres/bug-pgmeta-stale-socket-lock.md)
+- [A primary published the length of a relation's file that another program had truncated](postgres/bug-pgmeta-truncated-relation-file.md)
+- [A streamed FILE_COPY database read as unwritten](postgres/bug-pgmove-file-copy-reads-as-unwritten.md)
+- [An import accepted a backup that failed its manifest](postgres/bug-pgmove-import-ignores-manifest-checksums.md)
+- [An import omitted the tablespaces of tablespace_map](postgres/bug-pgmove-import-ignores-tablespace-map.md)
+- [An import did not notice that its source ran](postgres/bug-pgmove-import-of-restarted-server.md)
+- [An import after pg_upgrade served the old server's rows](postgres/bug-pgmove-import-old-tablespace-version.md)
+- [An import refused WAL for a dropped table](postgres/bug-pgmove-import-refuses-read-node-backup.md)
+- [An import refused old bytes in the padding of a WAL switch](postgres/bug-pgmove-import-refuses-switch-padding.md)
+- [A repeated import skipped new files](postgres/bug-pgmove-import-resume-skips-new-files.md)
+- [An import gave a damaged page a valid checksum](postgres/bug-pgmove-import-skips-checksum-of-changed-page.md)
+- [An unlogged GiST index lost pages after pg_upgrade](postgres/bug-pgmove-imported-unlogged-gist-after-upgrade.md)
+- [Imported unlogged GIN, hash and SP-GiST indexes lost pages](postgres/bug-pgmove-imported-unlogged-index-kinds.md)
+- [An incremental backup joined two histories after a restore](postgres/bug-pgmove-incremental-backup-after-restore.md)
+- [The move lost commits that the stream had not saved](postgres/bug-pgmove-move-accepts-incomplete-stream.md)
+- [The move emptied unlogged tables](postgres/bug-pgmove-move-empties-unlogged-tables.md)
+- [The move reverted the configuration](postgres/bug-pgmove-move-reverts-configuration.md)
+- [A backup from a read node could not start](postgres/bug-pgmove-read-node-backup-crashes-stock.md)
+- [A restore reverted `pg_hba.conf` by up to an hour](postgres/bug-pgmove-restore-reverts-configuration.md)
+- [A stock standby of a compute primary could not restart](postgres/bug-pgmove-standby-restart-crashes.md)
+- [A stream accepted WAL of the minimal level](postgres/bug-pgmove-stream-after-minimal-wal-level.md)
+- [An unlogged BRIN index was corrupted on 18.1](postgres/bug-pgmove-unlogged-brin-index.md)
+- [Sessions within max_connections ended the primary](postgres/bug-pgplain-sessions-exhaust-agent-descriptors.md)
+- [A snapshot kept the files of dropped tables](postgres/bug-pgplain-snapshot-keeps-dropped-files.md)
+- [The sweeper discarded command ids](postgres/bug-pgplain-sweeper-drops-command-ids.md)
+- [The sweeper did not start with max_worker_processes = 2](postgres/bug-pgplain-sweeper-not-registered.md)
+- [A cancelled B-tree split damaged the index](postgres/bug-pgread-cancel-in-btree-split.md)
+- [One UPDATE changed rows twice](postgres/bug-pgread-checkpointer-drops-command-ids.md)
+- [An imported unlogged index lost pages](postgres/bug-pgread-imported-unlogged-index.md)
+- [A read node could not read after a WAL switch](postgres/bug-pgread-read-node-after-wal-switch.md)
+- [A repeated promotion brought back a dropped slot](postgres/bug-pgslot-failed-promotion-revives-dropped-slot.md)
+- [A promotion undid `ALTER SYSTEM RESET`](postgres/bug-pgslot-merge-restores-reset-setting.md)
+- [A restartpoint during a promotion made a slot skip commits](postgres/bug-pgslot-promotion-deletes-old-decoding-snapshot.md)
+- [A failover lost a slot's first segment after an import by 0.1.0](postgres/bug-pgslot-slot-in-first-segment-of-old-import.md)
+- [A slot named `state` blocked every later primary](postgres/bug-pgslot-slot-named-state-blocks-every-primary.md)
+- [A stock standby joined two histories after a restore](postgres/bug-pgslot-standby-follows-restored-history.md)
+- [An unreadable `postgresql.conf` was deleted from the cluster](postgres/bug-pgslot-unreadable-configuration-is-deleted.md)
+- [A private key that root owned with mode 0640 was refused](postgres/bug-private-key-of-root-refused.md)
+- [A promotion ended when one call of its fence took 10 s](postgres/bug-promotion-ends-at-slow-fence.md)
+- [Recovery could read old bytes before a promotion had zeroed them](postgres/bug-read-node-recycles-old-wal.md)
+- [No read node opened after a crash inside many subtransactions](postgres/bug-read-node-waits-for-subtransactions.md)
+- [`pg_reload_conf()` returned true for a file that later nodes do not get](postgres/bug-reload-acknowledges-rejected-edit.md)
+- [A sequence repeated values after an aborted `ALTER SEQUENCE`](postgres/bug-repair-uses-aborted-sequence-options.md)
+- [A replaced primary acknowledged the commit of an open transaction](postgres/bug-replaced-primary-acknowledges-commit.md)
+- [A restartpoint during a promotion invalidated a slot](postgres/bug-restartpoint-invalidates-loading-slot.md)
+- [A restore failed on a lost chunk that an older snapshot does not need](postgres/bug-restore-fails-on-lost-chunk.md)
+- [A restored page kept the LSN from before its image](postgres/bug-restored-page-keeps-old-lsn.md)
+- [A resumed `restore --dir` left a cluster without certificates](postgres/bug-resumed-restore-lacks-certificates.md)
+- [A resumed restore gave the log replicas a snapshot without its chunks](postgres/bug-resumed-restore-mirrors-wrong-snapshot.md)
+- [One file of root stopped snapshots, and a clean shutdown lost unlogged tables](postgres/bug-root-file-stops-snapshots.md)
+- [A forced recovery from a replica with unsaved WAL stopped every later primary](postgres/bug-snapshot-of-overwritten-wal.md)
+- [A stalled promotion fences a newer primary and exits](postgres/bug-stalled-promotion-leaves-no-primary.md)
+- [A start ended when one call of its fence took 10 s](postgres/bug-start-ends-at-slow-fence.md)
+- [A start ignored an overlapping change of `shared_preload_libraries`](postgres/bug-start-ignores-new-preload-libraries.md)
+- [A stray file in `pg_twophase` stopped snapshots](postgres/bug-stray-twophase-file-loses-unlogged-tables.md)
+- [Two certificate checks of the stream were lenient](postgres/bug-stream-certificate-checks.md)
+- [The snapshot of a resumed stream's end was taken for an orphan](postgres/bug-stream-end-snapshot-taken-for-orphan.md)
+- [A killed postmaster left backends and their clients waiting](postgres/bug-t11pg-killed-postmaster-leaves-hung-backends.md)
+- [SIGTERM to all of a node's processes hung the shutdown](postgres/bug-t11pg-sigterm-to-all-processes-hangs-shutdown.md)
+- [SIGTERM to all processes during the first start lost a stock server's unlogged tables](postgres/bug-t12pg-sigterm-in-first-start-loses-unlogged-tables.md)
+- [A BRIN index missed rows after CREATE DATABASE](postgres/bug-t1pg-copied-brin-index-misses-rows.md)
+- [A FILE_COPY that never committed blocked every primary](postgres/bug-t1pg-crashed-file-copy-blocks-primary.md)
+- [An import without `pg_hba.conf` admitted every role from every host](postgres/bug-t1pg-external-hba-is-replaced-by-default.md)
+- [One failed fork made a reloaded edit count as invalid](postgres/bug-t1pg-failed-check-drops-reloaded-edit.md)
+- [A backup from an `--lsn` node could not checkpoint](postgres/bug-t1pg-fixed-lsn-backup-cannot-checkpoint.md)
+- [After a forced recovery, checkpoints failed](postgres/bug-t1pg-forced-recovery-restores-future-free-space-map.md)
+- [A start that overlapped a clean shutdown emptied the unlogged tables](postgres/bug-t1pg-overlapping-start-loses-unlogged.md)
+- [A promotion ended the node's pg_receivewal](postgres/bug-t1pg-promotion-ends-pg-receivewal.md)
+- [pg_read_binary_file returned zeros for pages](postgres/bug-t1pg-read-binary-file-returns-zeros.md)
+- [A page server outage ended a read node](postgres/bug-t1pg-read-node-ends-in-page-server-outage.md)
+- [A reloaded `pg_hba.conf` was lost if it named a new file above 1 MiB](postgres/bug-t1pg-reload-with-large-file-is-lost.md)
+- [A copied or rewritten sequence repeated values](postgres/bug-t1pg-sequence-repeats-committed-values.md)
+- [After a forced recovery, a subscriber skipped new commits](postgres/bug-t1pg-subscriber-skips-commits-after-forced-recovery.md)
+- [VACUUM's repair of a visibility map was lost](postgres/bug-t1pg-vacuum-repair-of-visibility-map-is-lost.md)
+- [Dropping a slot on a full disk stopped the primary](postgres/bug-t2pg-full-disk-stops-primary.md)
+- [The move accepted a log that lacked a database](postgres/bug-t2pg-moved-database-is-lost.md)
+- [A restore at the end of a stream repeated sequence values](postgres/bug-t2pg-promotion-after-move.md)
+- [An upgrade stopped the standbys of a cluster that once had a forced recovery](postgres/bug-t2pg-upgrade-changes-timeline.md)
+- [`pg_read_binary_file` returned zeros in a replication session](postgres/bug-t2pg-walsender-reads-zeros.md)
+- [A partial page at a file's end lost committed rows](postgres/bug-t3pg-partial-page-loses-rows.md)
+- [Redo deleted an init fork that it reopened](postgres/bug-t3pg-redo-empties-init-fork.md)
+- [The stream could not use a client certificate of X.509 version 1](postgres/bug-t4pg-stream-rejects-v1-client-certificate.md)
+- [`export` and `import` gave a PostgreSQL cluster without its database](postgres/bug-t8ops-export-import-loses-postgres-database.md)
+- [While a stock primary streams, retention deletes nothing](postgres/bug-t8ops-stream-disables-retention.md)
+- [Sequences repeated values and BRIN indexes missed rows after `--accept-loss`](postgres/bug-takeover-without-stream-end.md)
+- [An unlogged `bloom` index was unusable after a crash or a promotion](postgres/bug-unlogged-bloom-index-has-no-init-fork.md)
+- [The log saved WAL that did not continue the previous batch](postgres/bug-wal-continuity-across-batches.md)
+
+## store
+
+- [A shard copy omitted pages after its source was rebuilt](store/bug-backup-shard-copy-skips-pages.md)
+- [A burst of new pages filled the index before pushback started](store/bug-burst-outruns-memory-pushback.md)
+- [The comparison of a store of 0.1.0 waited for a commit for each shard](store/bug-comparison-commits-for-each-shard.md)
+- [The comparison of a store of 0.1.0 drew conclusions from pages that prove nothing](store/bug-comparison-skips-damaged-pages.md)
+- [A copy omitted the versions before a damaged one](store/bug-copy-ends-at-damaged-version.md)
+- [A copy began to serve with a checkpoint behind the trimmed log](store/bug-copy-serves-behind-trimmed-log.md)
+- [A smaller page server passed `memory_limit` while it caught up](store/bug-core-catch-up-exceeds-memory.md)
+- [Redo failures of a server with the wrong format spread](store/bug-core-redo-failure-spreads.md)
+- [A damaged entry was repaired with another epoch's](store/bug-core-repair-from-other-epoch.md)
+- [A sparse copy turned zero pages into unwritten pages](store/bug-core-sparse-copy-drops-zero-pages.md)
+- [The log was trimmed behind a copy that was still loading](store/bug-core-trim-behind-one-copy.md)
+- [A damage marker could replace a silent server's intact page](store/bug-damaged-page-replaces-silent-copy.md)
+- [A copy of a damaged page gave a wrong file size](store/bug-damaged-page-shrinks-file-size.md)
+- [A diverged worker flooded its log](store/bug-diverged-worker-floods-log.md)
+- [An outage during a drain lost a page's only intact copy](store/bug-drain-outage-loses-intact-page.md)
+- [A drained server answered with another log's file sizes](store/bug-drained-server-keeps-old-epoch-sizes.md)
+- [A server that was added right after the first election left a new cluster without a shard map](store/bug-early-server-change-withholds-shard-map.md)
+- [An empty server copied an unconfirmed store of 0.1.0](store/bug-empty-server-copies-unconfirmed-store.md)
+- [Two emptied servers skipped a whole log, and never rebuilt the shards that they shared](store/bug-empty-servers-skip-untrimmed-log.md)
+- [A server with a full disk followed no new shard map](store/bug-full-disk-ignores-new-map.md)
+- [One batch took page servers past `memory_limit`](store/bug-history-large-batch-exceeds-memory-limit.md)
+- [Truncations took page servers past `memory_limit`](store/bug-history-truncations-exceed-memory-limit.md)
+- [A page that was damaged on every copy was not repaired while it was written](store/bug-hot-page-never-repaired.md)
+- [Repeated truncations of one file stalled every page server](store/bug-input-repeated-truncations-quadratic.md)
+- [A copy from an earlier release never ended if its page list took longer than `history`](store/bug-legacy-page-list-outlives-history.md)
+- [A page that no copy had stopped the repair of others](store/bug-lost-page-starves-repairs.md)
+- [A replica took a missing confirmation for a conflict](store/bug-missing-confirmation-taken-for-conflict.md)
+- [A move copied damage that the log could have repaired](store/bug-move-copies-damage-despite-whole-log.md)
+- [A moved shard was dropped although its new server had lost it](store/bug-moved-shard-dropped-for-empty-server.md)
+- [A lack of file descriptors counted as an unreadable block](store/bug-other-error-taken-for-media-error.md)
+- [Another process took a page server's released reserve](store/bug-other-process-takes-disk-reserve.md)
+- [A page that was damaged on every copy stayed corrupt](store/bug-page-damaged-on-every-copy.md)
+- [Steady truncations starved a drop of a range of files](store/bug-range-drop-starved.md)
+- [A read error during a drain lost a page's only intact copy](store/bug-read-error-in-drain-loses-intact-page.md)
+- [Holes between record buffers took a page server past `memory_limit`](store/bug-record-buffer-holes-exceed-memory-limit.md)
+- [Page servers followed another log's shard map, and deleted pages](store/bug-record-new-epoch-erases-old-stores.md)
+- [Sorting the archived log took a page server past `memory_limit`](store/bug-record-shard-log-exceeds-memory-limit.md)
+- [A constant load deferred a repair for good](store/bug-repair-deferred-without-bound.md)
+- [A repair that waited for disk space stopped replay for good](store/bug-repair-stops-replay.md)
+- [A replaced page server published a snapshot of lost records](store/bug-replaced-server-publishes-lost-records.md)
+- [A foreign store of 0.1.0 was confirmed without a page read](store/bug-replaced-store-confirmed-unread.md)
+- [A restart took a page server past `memory_limit`](store/bug-restart-exceeds-memory-limit.md)
+- [A copy of an earlier release's directories read its original's pages after a restart](store/bug-restarted-copy-reads-originals-pages.md)
+- [A saturated device stopped the reads of cached pages](store/bug-saturated-device-blocks-worker.md)
+- [A shard copy never finished on a slow link](store/bug-shard-copy-times-out-on-slow-link.md)
+- [Without an archive, a lost only copy was never replaced](store/bug-single-copy-drain-hangs.md)
+- [One copy's slow CPU slowed every writer](store/bug-slow-cpu-slows-writers.md)
+- [A corrupt store's files blocked its rebuild](store/bug-store-corrupt-store-blocks-rebuild.md)
+- [A store was emptied before its replacement had been read](store/bug-store-emptied-before-source-is-read.md)
+- [A shard copy filled the disk and stopped writes for good](store/bug-store-full-disk-during-shard-copy.md)
+- [A misdirected write was served if pages end with their own CRC-32C](store/bug-store-page-with-crc-trailer.md)
+- [A repair destroyed intact, leased versions](store/bug-store-repair-discards-intact-history.md)
+- [On a full disk, a change of leader blocked the truncation that would free it](store/bug-sync-full-disk-lineage-blocks-truncation.md)
+- [An older store manifest gave wrong pages](store/bug-sync-older-manifest-wrong-pages.md)
+- [A peer's crash during a repair destroyed the survivor's history](store/bug-sync-peer-crash-during-repair.md)
+- [The scrub skipped older versions](store/bug-sync-scrub-skips-history.md)
+- [Without an archive, one full or hung page server stopped every writer](store/bug-sync-stuck-worker-pins-log.md)
+- [Transient read errors destroyed intact pages](store/bug-sync-transient-read-error-destroys-pages.md)
+- [A killed server's write landed on its successor's commit](store/bug-sync-write-outlives-killed-server.md)
+- [A repair adopts a peer's log start](store/bug-t1core-repair-trusts-other-epoch-start.md)
+- [A slow link is reported as a diverged archive](store/bug-t1core-slow-link-reports-divergence.md)
+- [A deferred move stopped every writer under `no_archive`](store/bug-t3core-deferred-move-stops-writers.md)
+- [One unreadable sector failed every start of a page server](store/bug-t3core-unreadable-store-sector-fails-every-start.md)
+- [A copied cluster's clients read the original's pages](store/bug-t3ops-copy-reads-originals-pages.md)
+- [A store of an earlier import served the next one](store/bug-t3ops-stale-store-serves-after-new-import.md)
+- [A deferred move could hold a full log of small batches](store/bug-t7core-deferred-move-holds-small-batches.md)
+- [In a cluster without appends, an empty page server never asked the live copy](store/bug-t7ops-unwritten-import-ignores-live-copy.md)
+- [Truncations did not free memory, so writes stayed stopped](store/bug-truncation-keeps-memory.md)
+- [A copy's replica without a stored location gave out its original's shard map](store/bug-unconfirmed-shard-map.md)
+- [An unconfirmed store of 0.1.0 counted as a complete copy](store/bug-unconfirmed-store-counts-as-copy.md)
+- [A wiped server replayed the log although its peer had imported pages](store/bug-unrecorded-import-ignores-live-peer.md)
+- [A wiped server took its peer's silence for proof that there was no import](store/bug-unrecorded-import-silent-peer.md)
+- [A server of 0.1.0 that was killed after a load from the archive reports `store_diverged` after its upgrade](store/bug-upgrade-refuses-store-with-old-lineage.md)
+- [Waiting pages exceeded a worker's limit](store/bug-waiting-pages-exceed-limit.md)

@@ -1,0 +1,117 @@
+# What a read costs between the sockets
+
+## Problem
+
+In the full-rate run each client sends each worker about 325 requests a second, so nothing batches. On a separate
+32-core VM, the 16 workers spent 4.0 cores in `send` and `recv` and 1.4 in epoll, tokio and our request code. The
+generator's eight threads spent 4.1 cores in `send` and `recv`, had almost no idle time, and in one run of four fell a
+second behind.
+
+## Roofline
+
+A throwaway C program had the same traffic: four server threads with 48 connections each, 62,500 requests of 52 bytes a
+second, replies of 8,212 bytes, and page copies between polls to evict the CPU cache. The variants took turns every 200
+ms, so that noise hit all alike. CPU for each read, in us, in the first of two runs (the second was 4-28% higher throughout):
+
+| Server loop | Work between polls | Server | Client's send | Client's poll and receive |
+|---|---|---|---|---|
+| epoll, BBR (this kernel's default) | 100 us | 14.5 | 10.8 | 3.6 |
+| epoll, Reno | 100 us | 14.0 | 10.4 | 3.6 |
+| The same with fixed socket buffers | 100 us | 14.1 | 10.5 | 3.6 |
+| epoll, Reno | 300 us | 14.0 | 10.2 | 3.6 |
+| epoll, Reno | 800 us | 13.6 | 10.3 | 3.4 |
+| io_uring: multishot receive, fixed files, deferred completions, batched sends | 100 us | 14.4 | 10.3 | 3.5 |
+| The same | 800 us | 13.9 | 10.3 | 3.3 |
+
+So 250,000 lone reads a second cost 3.5 of the 16 page-server cores whatever the loop is, and as much again in the
+clients. Sending 52 bytes takes 10 us because over loopback the sender also runs the receiver's TCP code, and both
+sockets' state was last written by another core. The profile is flat. io_uring was therefore not built.
+
+## Changes
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Ten generator threads instead of eight; the log replicas used 2.7 of their 7 CPUs | Send delay p99 is 0.35-0.7 ms. Before it was 80-116 ms, but the profiler may have shared a generator's CPU in those runs. Twelve threads were no better. | Yes |
+| Reno on every socket | 3.5% of the kernel's time in the table above. No visible effect on latency between machines. | Yes |
+| The generator reuses read tasks and one batch buffer | Its `malloc` time fell from 2.1 to 1.1 us for each read | Yes |
+| A lone request is written by its caller; plaintext halves are not boxed | The client's time in tokio fell from 5.1 to 4.1-4.4 us for each read | Yes |
+| The connection task no longer polls a second future or loads the peer's slot | The workers' time in tokio and the transport fell from 0.82 to 0.62 cores | Yes |
+| A turn prefetches the store's state for all ready reads | Not measured apart from the store's own changes | Yes |
+| A 300 us background quantum on a saturated worker | A quarter run with one server of each kind showed 1% and 5% of a core. The full-rate run saved 238 and 242 MB/s with it and 248 without, and read p50 rose from 0.57 to 1.0 ms. | No: commit 9238ac5 |
+
+Wrong guesses:
+
+- There is no `recv` that returns `EAGAIN`: tokio clears readiness after a short read.
+- 12-14% as many pure acknowledgements as data segments leave each side, about 1% of a worker. The likely cause is that
+  Linux acknowledges a second unanswered segment at once. We found no way to avoid that.
+
+Not built:
+
+- Unix sockets would speed up only the benchmark, since real clients are on other machines.
+- One connection for each server would carry 1,300 requests a second, so halving the messages would take a delay of
+  about 1 ms, and a hop between threads.
+
+A worker now spends about 21 us on each read outside the store, against the C program's 14.
+
+## With TLS
+
+`month-end.toml` at `--scale 0.2 --data-scale 0.001 --tls --no-archive`, with four workers, in memory, on an 8-core Zen 5 VM.
+Each connection carries 260 reads a second. The table divides five seconds of `perf` samples by the reads, so it includes
+receiving the log and, in the generator, appends. "Before" spans three profiles and "after" three, in us:
+
+| | Worker before | Worker after | Generator before | Generator after |
+|---|--:|--:|--:|--:|
+| Kernel: `send`, `recv` and `epoll_wait` | 10.1-11.0 | 10.3-10.9 | 18.0-18.7 | 18.6-19.2 |
+| AES-GCM | 1.0-1.2 | 1.0-1.1 | 1.2-1.3 | 1.3-1.4 |
+| The rest of TLS | 2.3-3.2 | 0.7 | 3.4-4.2 | 1.0-1.2 |
+| tokio | 1.0-1.2 | 1.0-1.3 | 3.3-3.6 | 3.3-3.6 |
+| Transport, clock and unclassified | 1.9-2.1 | 2.3-2.5 | 2.4-3.3 | 3.0-3.3 |
+| `malloc` and copies | Mostly the store's | | 3.3-3.7 | 1.7-1.8 |
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Our own TLS record layer (`../operations/transport-security.md`) | About 2 us in a worker and 3 us in the generator. Busy CPU in the burst: 60.3, 56.5 and 58.1 s before, 58.7, 55.6 and 54.1 after. Log replicas: 25.5, 24.9 and 25.6 s, then 24.6, 24.8 and 24.1. Steal was 1-7%. | Yes |
+| Polling at this rate | See `worker-loop.md` | Yes |
+| mimalloc, preloaded, one run | 0.4 us less `malloc` in a worker and 0.7 in the generator, but page faults raised the log replicas' CPU from 24 to 28 s | No |
+| Huge pages for glibc's heap, one run | None | No |
+| Fat LTO with one codegen unit, six alternating pairs | None: 30.7-35.1 s against 32.2-33.7. The build takes three times as long. | No |
+
+The goal was 150 ms of a worker's second at 15,600 reads, or 9.6 us for each. The record layer gives about 30 ms. It was a wrong
+guess that the runtime held the rest: a worker spends 16 us on a read's sockets, and 11.5 of them are the kernel and AES-GCM.
+A poll loop without tasks was not built, because all of tokio is 1.1 us. Polling the sockets less often would only move time from
+"busy" to "polling", and delay reads.
+
+In most of these runs the image files outgrew the part that `bench` had written through, because the machine's tmpfs was small.
+`pwrite` then cost 18 to 30 us for each read instead of 5. The runs on polling and LTO avoid that with 1 s of history.
+
+## One core's read rate
+
+In the disk stage of `stages`, half of the server's core went to `send`, and almost half of that to one unlock, which we
+take for the interrupt that wakes a sleeping reader. A server does not pay that for readers on other machines.
+`--polling-readers` removes it from the measurement; it changes nothing in the server. Pages a second (p99 in ms), one
+run each, on eight cores of a busy machine:
+
+| In flight on each of 48 connections | Sleeping readers | Polling readers |
+|---|---|---|
+| Cached, 1 page | 57,000 (1.7) | 91,000 (1.2) |
+| Cached, 4 requests of 1 page | 162,000 (2.4) | 174,000 (1.9) |
+| Cached, 1 request of 8 pages | 167,000 (4.0) | 219,000 (2.2) |
+| Disk, 2 requests of 1 page | 46,000 (3.9) | 47,000 (4.0) |
+| Disk, 1 request of 2 pages | 33,000 (4.8) | 48,000 (3.2) |
+
+## Read overload
+
+With 80,000 reads a second offered to each worker, every refusal had a receive and a send of its own, about as costly
+as a page. A connection's queue could also fill before its oldest read was 100 ms old. Later requests then aged unseen
+in the socket, and were served or refused seconds late.
+
+Now a connection with a standing queue is read only after a pause, and a queue that is full of single reads refuses
+after 10 ms. With 140,000 reads a second offered to one core, in memory, one run each:
+
+| | Served a second | Share of the core in `recv` | Failed reads after the overload | Read p50 after it |
+|---|---|---|---|---|
+| Before | 48,500 | 10% | 7,652 | 317 ms |
+| After | 54,500 | 2% | 1,575 | 1.3 ms |
+
+With 160,000 a second offered to two workers on one real disk for 30 s, they served 65,000 a second, and memory levelled
+off at 0.96 of its limit. Writers had 6.5 s of pushback in that run.

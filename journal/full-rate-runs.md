@@ -1,81 +1,0 @@
-# The full-rate run on Zen 5
-
-`rated-load.md` has the same run on Zen 3. These ran with TLS and a 105 GB bound on the 32-core development VM. None had a wrong page, a lost
-record or a failed read, and none holds. "Baseline" is 2a70dea with the new `bench`.
-
-| Commit | Burst | Steal | Saved | Pushback, s | Read p99, ms | Slow seconds | Busy cores |
-|---|---|---|---|---|---|---|---|
-| 8b50972 | 30 s | Under 0.5% | All | 0 | 2.02 | 4 of 38 | 12.1 |
-| 8b50972, under `perf` | 30 s | Under 0.5% | All | 11.2 | 1.80 | 3 of 38 | 12.2 |
-| 8b50972, under `perf` | 30 s | Under 0.5% | All | 4.5 | 2.96 | 8 of 38 | 12.5 |
-| d1193a4, beside three other benchmarks | 60 s | 0.15% | 85% | 57 | 338 | 58 of 78 | 11.0 |
-| d1193a4 | 60 s | 3.8%, void | All | 4.2 | 7.78 | 44 of 78 | 14.3 |
-| d1193a4 | 60 s | 0.87%, void | All | 0 | 3.01 | 12 of 78 | 13.0 |
-| Baseline | 60 s | 0.98%, void | All | 0 | 1.90 | 2 of 78 | 14.7 |
-
-The slow seconds of the first three were traced to page faults: `runs` outgrew its preallocation, and the table of active pages was released
-and faulted in again. d090a56 addresses both.
-
-## The baseline had the shorter tail
-
-We first credited the new store with saving the whole burst. The baseline, run directly after the sixth row, shows that this CPU does it.
-In that one pair:
-
-| Burst | d1193a4 | Baseline |
-|---|---|---|
-| Busy CPU, s | 779 | 884 |
-| Images written | 37.4 M | 43.5 M |
-| Read p99 inside servers, ms | 2.64 | 1.11 |
-| Slow reads that waited for their position | 297,000 | 107,000 |
-| Slow reads that waited for CPU | 56,000 | 54,000 |
-| Commit p99, ms | 6.3 | 4.8 |
-
-The new code uses 0.88 of the CPU, but nearly three times as many of its slow reads waited for their position. Such waits dominate on Zen 3
-too. The cause was hedges that caused each other (`standby-source.md`). The baseline was not traced.
-
-## After the fixes to hedges and read balancing
-
-Every run on the same VM, in order. No read failed, and no page was wrong. "Traced" builds recorded each commit's times. Other
-work was held back during the phases, but not stopped entirely.
-
-| Build | Steal | Pushback, s | Burst read p99, ms | Slow seconds | Busy cores |
-|---|---|--:|--:|--:|--:|
-| d0a8b3e, with 6 s of `perf` | 0.54%, void | 1.1 | 3.82 | 17 | 14.0 |
-| A backoff for hedges, traced | 0.07% | 0 | 1.36 | 3 | 13.0 |
-| And their early end, and smaller frames, traced | 0.22% | 0 | 1.30 | 1 | 12.9 |
-| a641579, with a steady lag of 86% | 0.16% | 28 | 2.05 | 5 | 12.6 |
-| A little later, traced | 0.15% | 21 | 2.05 | 4 | 13.4 |
-| 87fd268, with the stronger pressure (`read-balancing.md`) | 0.42% | 1.1 | 1.04 | 2 | 12.4 |
-| A little later, traced | 0.52%, void | 0 | 1.46 | 4 | 13.1 |
-| ea1b72a | 0.49% | 0 | 1.39 | 1 | 13.0 |
-| ea1b72a | 1.0%, void | 8.5 | 52 | 25 | 13.3 |
-
-Four more runs were shortened or alternated between variants, and are not comparable. The slow seconds that we traced after the hedge
-fixes had stalls of 2-20 ms in several processes at once, which we take for the host. Those of ea1b72a are not traced: its first run
-had 49 ms in one second before the burst, and its second degraded over the burst's last 20 s.
-
-With the 500 GB bound on 12 cores, four runs saved everything without pushback. At 5.1, 1.9, 0.37 and 1.5% steal, read p99 was
-6.2, 3.6, 1.9 and 3.0 ms, and 6, 3, 1 and 2 of 14 seconds were slow.
-
-On a Zen 3 VM, 6126214 alternated with the baseline; the manual has the table. Both saved less there than on the VM of `rated-load.md`.
-
-One more Zen 3 run, of e7025bb at 26% steal, failed 3.5 million reads with a send delay of 2 s. The baseline failed none at 15% steal.
-We could not reproduce that on 8 cores: with saturated servers, a starved generator or repeated pauses, ea1b72a failed no read, and
-the baseline failed 392,000 with the starved generator. Each was one run.
-
-## Why CPU stays near 0.88 of the baseline's
-
-Sockets take 20% of a worker's samples in the kernel, `pread` 10% and `pwrite` 8%. Indexing takes 9%, and the rest is flat. Two pairs of
-`measure_store`, side by side and relative to its file reads, repeated two earlier trials:
-
-| Change | The store's time | Kept |
-|---|---|---|
-| Huge pages for the tables; also for the heap | 1%; 3% less | No: their faults stall reads |
-| 25% spare slots in memory | 5% less | No: the files would need a quarter more memory |
-
-tokio's `process` feature took 1-2% of a worker's samples, mostly while it polled, and is now off.
-
-## Earlier runs with a 500 GB bound
-
-At 60014ad, on separate VMs, the absorb run on a real disk held once, with a read p99 of 1.2 ms and 5.2 bytes written for each log byte. The
-baseline failed 1,792 reads in it. The full rate on 12 cores saved all of the burst at a p99 of 7.5 ms, where the baseline failed 287,000 reads.

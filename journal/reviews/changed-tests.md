@@ -1,0 +1,95 @@
+# A model's check of the changed tests, and of intermittent failures
+
+A model that wrote none of these changes compared each test that was changed or removed after 092edbd with its earlier form.
+[second-model-review.md](second-model-review.md#changed-tests) has the changes before 5d2b380. The verdicts come from reading.
+
+## Changes after 092edbd
+
+| Change | Verdict |
+|---|---|
+| 213a853, which stops every other copy before a read must fail | As strict: a third server may rightly answer that read. |
+| A refused migrated store's second start | **Was weaker**: any exit passed. It must name its cause again, and the server itself is asked for the page. |
+| The log's test disk, which had forbidden every removal of a file | **Was weaker.** It now allows one only after a failed read. |
+| A migrated store beside its peer | One shard in place of 16, with 2,001 pages in place of one. The fixture of 0.1.0 has 64 shards. |
+| The simulator | Stricter: seed 24 runs with the others. The new calls are modelled, and no check was removed. |
+| Store, archive, WAL framing, controller and mock cluster | As strict or stricter. The follower's unit tests now use the `eager` policy, on which none of their assertions depends. |
+| `assert_refused` of the archive's owner | As strict. It repeats the call until the error names the cause, and no call may succeed. |
+| The filler of a page server's disk; memory pushback before truncations | As strict. The disk is at least as full. |
+| A read node's start inside subtransactions; a version 1 store without its log; a trimmed resend; a batch that no index can hold | The behavior changed with a fix, and the test asserts the new one. A start's timeout has its own test. |
+| Stream tests' backups | They avoid `pg_basebackup --slot`, whose bug keeps its expected-failure test. |
+| Other PostgreSQL tests: damaged chunks, decoding snapshots, paused WAL flushers, a longer `history`, imports in a child process, reserved ports | As strict. Only their set-ups changed. |
+| Python known issues that became Rust tests | As strict, but equal shares and the freed page table are now tested without real processes. |
+
+## A second check of later changes
+
+Another model, which wrote none of these changes, judged them.
+
+| Change | Verdict |
+|---|---|
+| 90617ba, a handover after the writers' partition | **Was weaker**: one of twelve rounds of reports may cause the handover. `reports_before_the_writers_change_their_route_cause_a_handover` now requires the first round to, in simulated time. Real processes cannot require that, because a leader that is short of CPU ignores reports by design. |
+| 3a2b27d, one target `cluster_id` for repeated restores | As strict. A resumed restore keeps its `cluster_id`, and no assertion changed. |
+| 4f6108c, one session for each fence | **Was weaker**: both fence tests passed without `retry_takeover`'s loop. `start_repeats_a_takeover_that_fails_after_its_fence` and its twin for a promotion fail without it. |
+| def0f19, a writer's close before its log is rolled back | As strict, and its cause is right: see below. |
+| e3ecd7e, cleared statistics in `import_refuses_a_source_that_changes_or_is_incomplete` | As strict. No assertion changed, and `import_refuses_an_emptied_relation_file` covers the case with statistics. |
+| 1066793, a shared position in a store's comparison | **Had no test.** `comparison_of_a_migrated_store_does_not_wait_for_a_commit_for_each_shard` times out without the fix. |
+
+The same model read the tests that others changed after def0f19.
+
+| Change | Verdict |
+|---|---|
+| `running_replica_does_not_confirm_a_majority_that_has_moved_after_an_announced_move` | It checks the stored addresses and one refusal of each replica, in place of 60 s of refusals. As strict for the cause, since only a change of those addresses could end the refusal. |
+| `clone_of_the_only_replica_does_not_own_the_archive`, the claim of a stopped replica's archive, the unmounted archive of a survivor, and the witness on a missing mount | Stricter: most name the refusal and then run its remedy. The witness's remaining case keeps an expected-failure test. |
+| `old_process_of_a_replaced_only_replica_acknowledges_nothing` | As strict. It omits a command that now refuses, and that refusal has its own test. |
+| `stalled_promotion_replaces_a_primary_with_higher_capacity_settings` | Stricter: the promotion must succeed, with the replaced primary's rows. |
+| Claims that now pass `--accept-loss-after=0`; forced recoveries without an archive, or with a replaced page server | The behavior changed with a fix. Each new refusal has a test, and so has a claim without the option. |
+| The prepared sequence's repair; `status` after a restart with outdated addresses | As strict, and restored. |
+
+A third model read the second's own edits. 089b2e9, ddac312, 34309f9, 9666e54 and 9b2726d check as much as before, or more, except that 089b2e9 no longer needs
+80% of its reads to be answered. 23e28b3 limits batches in place of time. Since 28a3897, `leader_that_receives_an_upload_is_not_reported` needs only one upload without a report.
+
+## Tests that were weakened before 5d2b380
+
+| Commit | Now |
+|---|---|
+| 7cfb7a2, 7ca4933, ba05932, f0c7156, and the 168 MiB of the batch over 600,000 pages | Restored. |
+| 11f2cbf | The flood that it hid is fixed, and the test counts the lines. |
+| The test of a lagging worker's pressure | As strict: the exact value, ahead of the next page. |
+| bab0670 | **Still weaker in time.** Tests that fill the log must save 4 MiB in each 60 s, not the whole load, which measured the machine's speed. The slowest step of ten loaded runs took 3 s. The descriptor test is as strict: it saves 40 MiB during the flood, and neither form forbade an election. |
+
+## Intermittent failures
+
+`append_until_log_is_trimmed` once exceeded its 60 s on a host with four runnable threads for each core, while apply lag limited its writer to under 1 MB/s.
+Its 48 MiB take 1 s otherwise, and the slowdown was not repeated. It now allows 60 s for each 4 MiB, and then 60 s for the trim. **That is weaker in time**, and no other model has checked it.
+
+The cluster tests that are new since 092edbd ran repeatedly on four cores of an overloaded machine.
+
+- Two tests compared a migrated store of 4,096 shards, at several round trips for each. That took 25 s, and exceeded the timeout in
+  7 of 20 runs. They use 16 shards now. A real upgrade pays the same cost for each shard, also for an empty one.
+- `batch_that_takes_seconds_to_replicate_is_saved` failed twice at a load of about 250 on 32 cores. In the one kept log, all three links timed out at once while the replicas ran.
+  Its proxies shared a process with the other tests, whose [forks block every thread](postgres-test-races.md#forks-of-the-test-process). Beside 30 other tests it took 18.6 s there,
+  and 8.5 s in a process of its own, where it now runs. Its limits are unchanged.
+- `leader_that_clients_cannot_reach_hands_over` failed in 5 of 36 loaded runs. Writers report a partition for 0.4 s and then append through a follower,
+  so a leader that misses those reports rightly stays. The test now replaces its writers every 5 s. It no longer requires that the first reports cause the handover.
+- `read_back_waits_for_the_rebuild_of_a_destroyed_only_copy` checked 6,000 reads or fewer. In the other tests, the final reads of two copies alone reach that minimum. With one copy,
+  80% of the load's reads also had to meet their timeout. It now has twice the pages, and requires a check of every page and of every answered read.
+  Like the other fault tests, it sets no minimum share of answered reads.
+- Forced races that changed no outcome: an append before, at and after the first check of `archive claim`, and a page server that lacks the batch in a forced recovery.
+- `nodes_restart_with_a_configuration_that_has_no_current_replica_address` failed in 1 of 24 loaded runs. A replica whose configuration has no peer's current
+  address restarts as relocated, and reports `archive_diverged` if it checks the archive before a peer has confirmed it. The test sampled `status` once.
+  The bug is fixed (../bugs/store/bug-missing-confirmation-taken-for-conflict.md), and the test samples `status` once again. It passed 60 of 60 loaded runs. A first guess, that the replica was killed
+  before it owned the archive, was wrong, as a second model saw in the log.
+- Two tests of migrated stores got `fenced` in one loaded run. They build two logs from one backup and its high-water mark, so both have one epoch and term, and give out one session id.
+  The first log's writer was dropped after that log had stopped. Each start of a node blocked the test's only thread for 3.5 s, so the writer's close raced with the second log's session. They now close it first.
+  A restore or a forced recovery begins an epoch with other ids (`ids_of_a_lost_log_are_never_granted_again`), and a disk without its mark continues in one of 1,024 random terms.
+  Ids can repeat only where saved log is lost within an epoch, which is the [known issue of older disks](../bugs/log/bug-history-known-2-two-older-disks.md).
+- `idle_plaintext_connections_are_refused_before_descriptors_run_out` failed once, as the last result of a run that was then aborted and kept no output. **The cause is unknown.**
+  It passed 24 runs on busy cores, and 30 with paused replicas.
+- `forced_recovery_needs_only_the_page_servers_of_the_shard_map` and `read_back_waits_for_the_rebuild_of_a_destroyed_only_copy` each failed in a run with randomly paused replicas.
+  Both found bugs, which are fixed: [a withheld shard map](../bugs/store/bug-early-server-change-withholds-shard-map.md) and [a cancelled re-replication](../bugs/log/bug-new-leader-cancels-rereplication.md).
+- `lease_that_fills_memory_ends` timed out once at a load of about 200. It needs about 170 batches at any speed, with three commits for each, and almost used up its 60 s on a log
+  disk with a delay of 60 ms. The failed run's log shows slow commits and no pushback. The limit is now 1,500 batches, fewer than 60 s allowed on an idle machine.
+- The test of an engine's binary assumed that its lost batch was not archived. A delay of 6 s made it fail, so it now unmounts the archive for that batch.
+- `start_that_fails_after_its_takeover_hides_nothing_of_a_later_stream_end` failed in 1 of 5 loaded runs, with a log that ended before the primary's shutdown. `stream_until_shutdown` took
+  any `streaming` connection for the stream, which first compares WAL on two others. It now waits for the connection that holds the slot.
+- `leader_that_receives_an_upload_is_not_reported` timed out once, while its proxies shared a process in which the start of a node took 3 to 4 s. The tests of slow uplinks now run
+  in processes of their own, and passed 120 loaded runs, and 8 on one overloaded core. The timeout was not reproduced, so those stalls are only its likely cause.

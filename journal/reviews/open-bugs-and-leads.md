@@ -1,0 +1,131 @@
+# Open bugs and leads
+
+The README's [known issues](../../README.md#known-issues) give each open bug's trigger, effect and test. This page adds why each is open, and lists
+suspicions that nobody has reproduced. Models found and labelled all of them. Paths are under `crates/`.
+
+## Open bugs with a test
+
+| Bug | Cause | What a fix needs |
+|---|---|---|
+| A trimmed log and a lost archive | The replicas keep only the metadata of the import or restore. | Each new metadata snapshot and its WAL on the replicas. |
+| Two older log disks | Every disk and process is exactly as after a reboot before the append. | No fix is possible. See ../bugs/log/bug-history-known-2-two-older-disks.md and ../bugs/log/bug-log-bit-flip-taken-for-torn-tail.md. |
+| An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
+| An unverified snapshot, and unindexed objects | Nothing records which pages or objects there should be. | A refusal, which would make most archives of earlier releases unusable (../bugs/archive/bug-earlier-archives-cannot-be-verified.md). |
+| An emptied relation file | The catalogs give only an estimate of a relation's size. | A manifest. |
+| A cut of a file's newest pages | See ../bugs/postgres/bug-pgmeta-truncated-relation-file.md. | A journal line for each extension, which a full disk cannot take. |
+| Zeros after an import | See ../bugs/postgres/bug-wal-continuity-across-batches.md. | The WAL's state as a fixed setting. |
+| A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
+| A stream without retention | See ../bugs/postgres/bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
+| 32 spare files of 0.1.0 | See ../bugs/log/bug-log-missing-segment-of-first-release.md. | No fix is possible. |
+| A copy of the only replica | See ../bugs/log/bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
+| A witness on the data's mount | See ../bugs/log/bug-witness-on-data-mount.md. | A writable directory on another mount. |
+| Slots' WAL beyond 1 GiB | See ../bugs/postgres/bug-pgmeta-new-primary-lacks-slot-wal.md. | A start that waits for all of it. |
+| A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
+| A clone in a claim | See ../bugs/log/bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
+| A former directory in a claim | See ../bugs/log/bug-claim-trusts-outdated-directory.md. | `--accept-loss-after` for all stopped replicas, which breaks every documented move. |
+| Slow subscribers | See ../bugs/log/bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
+| Unknown old page servers | See ../bugs/operations/bug-force-recover-takes-absence-for-loss.md. | The survivor's stored shard map, or a refusal without any map. |
+| A snapshot of lost or replaced WAL | See ../bugs/postgres/bug-snapshot-of-overwritten-wal.md and ../bugs/postgres/bug-old-primary-publishes-lost-metadata.md. | The log's lineage in the archive, and an origin in each snapshot, which earlier releases did not write. |
+| A deleted shutdown manifest | See ../bugs/postgres/bug-lost-shutdown-snapshot-empties-unlogged-tables.md. | A record of the upload in another object. |
+| A late segment | See ../bugs/log/bug-replaced-replica-uploads-lost-records.md. | An epoch in each segment, which changes the format. |
+| A new archive's lost start | See ../bugs/log/bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
+| A paused only replica and restarted page servers | See ../bugs/log/bug-t13log-restarted-servers-accept-move-of-paused-replica.md. | No fix was attempted. |
+| A replica that is down during a claim | See ../bugs/client/bug-t13log-replica-down-during-claim-misleads-clients.md. | No fix was attempted. |
+| A claim by a trimmed log | See ../bugs/log/bug-t13log-claim-skips-trimmed-log.md. | No fix was attempted. |
+| The README's other rows with a test | The README gives it. | No fix was attempted. |
+| A file that changes often | `postgres-compute/src/node/history_limiter.rs` bounds the versions that are archived. | Unbounded space in the archive. |
+| An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
+| A position with very many entries | The store indexes a position in one step. | A step that can pause inside a position. |
+| A copy with little headroom | It catches up only with its spare capacity. | Slowing writers for a recovering copy, which another promise forbids. |
+| A truncation behind its writer's batches | No reserve holds a writer's whole window (../bugs/log/bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
+| A refused stream | The removed segment is the only proof against a diverged clone (../bugs/postgres/bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
+| A lost newest segment | The archive proves nothing about the end of the saved log, and has neither sessions nor terms. | An operator's decision, which `restore` is. |
+| Seconds of redo in one batch | Admission counts bytes, not redo. | A limit on a batch's redo for one page, which refuses batches that are valid today. |
+
+## Open bugs without a deterministic test
+
+These need a real device, a shaped link, dedicated cores or many machines, and were not run again.
+
+- The rated load does not hold (../measurements/rated-load.md). One run on a starved host failed 3.5 million reads.
+- A worker can block in `io_uring_enter` if other workers or processes take the device's tags first (`disk/src/ring.rs`). Injected disk faults do not block there.
+- With one copy down and the other's link congested, 3 and 91 reads failed in two of five runs. See ../design/control/receive-lag.md.
+- A core that can answer 136,000 reads a second answered 87,000 of 100,000 (../design/client/read-overload.md).
+- Three clusters of over 100 servers that lost 6 to 10 disks needed up to 103 s to recover (../measurements/fault-runs.md).
+
+## Remaining cases of fixed bugs
+
+Most come from reading the fixes, and none has an expected-failure test.
+
+- A server of 0.1.0 that was killed just after a load from the archive reports a false `store_diverged` after its upgrade (../bugs/store/bug-upgrade-refuses-store-with-old-lineage.md).
+- A persistent writer's batch that fits in no index waits without a limit. One small in-sync copy is enough for that.
+- `archive position` can refuse the 1 to 2 s after a follower's pause.
+- Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
+- `log force-recover` needs an upgraded survivor.
+- A page server or replica of an earlier release can still write lost records to the archive after a forced recovery.
+- The first primary after a move loses the stock server's unlogged tables if its postmaster is signalled during the start, and its startup process then takes over 60 s.
+- A repair starts only after one leader has seen a server's silence for all of `rereplication_timeout`, so more frequent elections postpone it.
+- A replica that is both refused and relocated loses its refusal at a new archive URL, and serves at its former addresses while that URL is unreachable (3 of 3 runs).
+- A server that is added within 50 ms of the first election after a move of all replicas leaves them without a shard map until they restart.
+- `log force-recover` cannot tell a page server of another copy whose leader had the same term.
+- A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
+- Nodes of earlier releases state no fixed settings, so theirs are not compared.
+- Some deletions rest on a weaker proof than a read of the replacement (deletions.md).
+- Nothing stops the old process of a replaced log replica if any replica runs an earlier release. A replaced page server process of 0.1.0 states no incarnation. Clients of earlier releases keep their bugs.
+- A process that keeps growing takes the disk space that a page server frees, so writes stay stopped. With `copies = 1` and `no_archive`, a full log stops writes by design.
+- `memory_limit` can still be passed by one page's whole history during its repair, and perhaps by a whole segment from S3. A replica queues up to 250 MB of one position for each subscriber.
+
+## The review of the TLS code
+
+A model read `transport/src/tls_session` and `postgres-compute/src/replication/certificate.rs`, and found no hole. It looked at nonce reuse, key limits, record
+lengths, output before authentication, and each certificate's validity, CA flag, path length, usage and name constraints. It ran nothing.
+
+## Leads
+
+"Seen" marks what happened at least once without being isolated. The rest come from reading.
+
+### Log and clients
+
+- A copy whose `cluster.toml` names the original's page servers cannot be told from a move.
+- After an abandoned move that followed a replacement, a page server that restarts can learn the abandoned addresses from one that still runs.
+- On a link below about 2.6 MB/s, the batches before a truncation may be refused before it arrives, on every attempt.
+- The 256 KiB that pass once a disk's reserve is gone are renewed by each new leader.
+- After a forced recovery, a lagging replica may store a conflict with the archive, which an archive outage then prolongs.
+- 4,096 sessions add about 3 MB to the log's snapshot, which was not tried on a full log.
+- Seen: under a write cap, a small writer waited 51 s behind four large ones.
+- A leader that misses the 0.4 s of its writers' partition reports stays, and they append through a follower until the partition ends.
+- Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.
+- Three fixed timeouts span several round trips: a page server's connection to a replica (1 s), `status` (2 s), and a handshake (5 s).
+- Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
+- After earlier moves, a replica that stays and keeps its old `cluster.toml` during a claim made a new client fail until it restarted. Seen once; def0f19 served.
+- Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
+- If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
+- A renewal may move a lease back to the horizon without the check of the workers' `oldest_readable` that a new lease gets.
+- Seen: `status` warns `server_behind` for a drained server without shards.
+
+### Page servers
+
+- Seen: on a host with ten runnable threads for each core, one of three equal servers left the in-sync set for a few seconds as a slow CPU.
+
+### Archive
+
+- The repair of a damaged segment does not check the archive's owner again.
+- A late segment of a lost log among the eight newest may refuse every claim. A stopped old leader's unsaved entries may make a lossless claim need `--accept-loss-after`.
+- An export fails for a foreign segment that only a later segment covers.
+- `restore` of a PostgreSQL cluster can write to the source's archive, where it repairs a damaged first copy.
+- A repeated restore that picks a newer snapshot may leave a gap in `initial-wal/`, which a primary retries without end under `wal_keep_size`.
+
+### PostgreSQL
+
+- Seen once on a stock 18.6 primary: `xlog write request ... is past end of log` after segment switches at page boundaries. A compute primary runs the same code.
+- Seen in three fault runs with upgrades: a stock standby's synchronized slot was invalidated (`rows_removed`). The cause was not found.
+- `end-stream` during a stalled first start deletes that node's state. A crash before the node writes it again was not tried.
+- `archive create` may not carry `takeovers/` over.
+- Two stalls together could apply `synchronous_standby_names` only after a promoted node's first commits (postgres-promotion-leads.md).
+- A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
+- Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
+
+### Not tested
+
+- No record of requests under faults has been checked for the rated load or the controller's stability.
+- Reads of log objects by shard on S3, and sources from `pg_upgrade`.
+- A repair that reaches its deadline of 30 minutes on real processes, and transaction id wraparound on a streamed primary.
