@@ -105,10 +105,9 @@ impl LeaseDeadlines {
             return Err(ServiceError::LeaseEnded { lease, reason });
         }
         // A forced recovery can move the horizon back, behind what workers have reclaimed.
-        let oldest_readable = match lease {
-            Some(_) => state.horizon,
-            None => state.horizon.max(reports.find_oldest_readable()),
-        };
+        let is_retained = lease.is_some_and(|lease| state.leases[&lease].position <= position);
+        let reclaimed = if is_retained { Position(0) } else { reports.find_oldest_readable() };
+        let oldest_readable = state.horizon.max(reclaimed);
         if position < oldest_readable {
             return Err(ServiceError::TooOld { requested: position, oldest_readable });
         }

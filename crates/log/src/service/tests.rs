@@ -199,6 +199,26 @@ fn lease_is_refused_at_a_position_that_every_worker_has_reclaimed() {
     new_reply.unwrap();
 }
 
+#[test]
+fn renewal_moves_no_lease_behind_what_every_worker_has_reclaimed() {
+    let (mut replica, append) = start_leader();
+    send_request(&mut replica, Request::Append(append)).unwrap();
+    let end = replica.get_log().get_end().position;
+    let report = ReportProgress { received: end, oldest_readable: end, ..Default::default() };
+    send_request(&mut replica, Request::ReportProgress(report)).unwrap();
+    run_timers(&mut replica, Duration::ZERO..TICK_INTERVAL);
+    let mut acquire_lease = |lease, position| {
+        let request = AcquireLease { lease, position, duration: START_TIME, tag: None };
+        send_request(&mut replica, Request::AcquireLease(request.into()))
+    };
+    let Ok(Response::Lease(lease)) = acquire_lease(None, end) else { panic!("no lease") };
+    assert_eq!(
+        acquire_lease(Some(lease), Position(0)),
+        Err(ServiceError::TooOld { requested: Position(0), oldest_readable: end })
+    );
+    assert_eq!(acquire_lease(Some(lease), end), Ok(Response::Lease(lease)));
+}
+
 /// Completes every write and delivers every message. Returns the replies.
 fn run_replicas(replicas: &mut [Replica], mut output: Output) -> Vec<Reply> {
     for index in (0..replicas.len()).cycle().take(100) {
