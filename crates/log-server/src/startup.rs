@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use surgepage_archive::{Archive, ArchiveError};
+use surgepage_archive::Archive;
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
@@ -77,17 +77,23 @@ pub(crate) async fn open_log(
         // Recovery needs the end of the segment before the newest.
         let intact_start =
             (intact_start.index <= recovered.get_end().index).then_some(intact_start.position);
+        // The archive of 0.1.0 names no owner.
+        let owner_epoch = (!storage.is_from_first_release()).then(|| recovered.compute_epoch());
         if intact_start.is_some() && intact_start == accepted_start {
             tracing::warn!("an operator accepts the loss of the start of this replica's log");
         } else if can_copy_log(config, id, disk, recovered.compute_epoch()).await? {
             tracing::warn!("discarding the damaged log, to copy it from the leader");
             storage.discard_log(&mut recovered)?;
         } else if let Some(start) = intact_start
-            && is_archived(config, recovered.compute_epoch(), start).await
+            && is_archived(config, owner_epoch, start).await
         {
             tracing::warn!(%start, "the archive has the lost start of this replica's log");
         } else {
             let alternative = match intact_start {
+                Some(start) if storage.is_from_first_release() => format!(
+                    "or 0.1.0 has removed the file in a trim, which it did not record, add \
+                     --accept-loss-before {start} to continue without that part"
+                ),
                 Some(start) => {
                     format!("add --accept-loss-before {start} to continue without that part")
                 }
@@ -149,13 +155,17 @@ async fn can_copy_log(
     Ok(reply.is_ok_and(|saved| [ANY_EPOCH, saved.epoch].contains(&epoch)))
 }
 
-/// Returns whether the archive is shown to restore the log `epoch` at `position` or later.
-async fn is_archived(config: &ClusterConfig, epoch: u64, position: Position) -> bool {
+/// Returns whether the archive is shown to restore the log at `position` or later, and to have the
+/// `owner_epoch`, if one is given.
+async fn is_archived(config: &ClusterConfig, owner_epoch: Option<u64>, position: Position) -> bool {
     let check_archive = async {
         let archive = Archive::open(config).await?;
         let range = archive.find_restorable_range().await?;
         let is_restorable = range.oldest.is_some() && range.newest >= position;
-        Ok::<_, ArchiveError>(is_restorable && archive.is_owned_by_epoch(epoch).await?)
+        match owner_epoch {
+            Some(epoch) if is_restorable => archive.is_owned_by_epoch(epoch).await,
+            _ => Ok(is_restorable),
+        }
     };
     matches!(tokio::time::timeout(ARCHIVE_TIMEOUT, check_archive).await, Ok(Ok(true)))
 }

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::io;
 
 use super::format::{FILE_HEADER_BYTES, LogDamage, MetadataRecord, RECORD_BYTES, SyncRecord};
-use super::maintenance::MAX_SPARE_FILE_COUNT;
 use super::{LogFile, LogStorage, ReadError, ReadStart};
 
 impl LogStorage {
@@ -32,20 +31,18 @@ impl LogStorage {
             return Ok(None);
         }
         Ok(match first.predecessor {
-            Some((file, _)) if first.cluster_id.is_none() && self.appears_trimmed(file)? => None,
+            Some((file, _)) if first.cluster_id.is_none() && self.is_recycled(file)? => None,
             Some((file, _)) => Some(build_damage(file)),
             None => first.is_reconstructed.then(|| build_damage(first_file)),
         })
     }
 
-    /// The first release left no record of a trim. It recycled the file, or removed it if it had
-    /// [`MAX_SPARE_FILE_COUNT`] spare files. Unless it still has them, a missing file is damage.
-    fn appears_trimmed(&self, file: LogFile) -> io::Result<bool> {
+    /// Returns whether `file` is still there at its full size, which is the only evidence of a trim
+    /// by 0.1.0. That release could also remove the file, which cannot be told from its loss.
+    fn is_recycled(&self, file: LogFile) -> io::Result<bool> {
         let numbers = self.disk.list_segment_files()?;
-        if !numbers.iter().any(|number| LogFile::Segment(*number) == file) {
-            return Ok(self.lock_catalog().spare_files.len() >= MAX_SPARE_FILE_COUNT);
-        }
-        Ok(!self.is_file_short(file)?)
+        Ok(numbers.into_iter().any(|number| LogFile::Segment(number) == file)
+            && !self.is_file_short(file)?)
     }
 
     /// Returns the last index that the newest segment shows to have been synced, or 0.

@@ -13,7 +13,7 @@ use crate::entry::{Entry, LogPoint};
 const RESERVED_FILE_COUNT: usize = 2;
 
 /// Trimmed files beyond this many are removed instead of recycled.
-pub(super) const MAX_SPARE_FILE_COUNT: usize = 32;
+const MAX_SPARE_FILE_COUNT: usize = 32;
 
 impl LogStorage {
     /// Recycles the segments that end at or before `position` and that recovery does not need.

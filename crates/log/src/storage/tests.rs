@@ -31,17 +31,10 @@ fn find_damage_without_oldest_segment(spare_count: usize) -> Option<LogDamage> {
 
 #[test]
 fn missing_oldest_segment_of_a_long_version_1_log_is_damage() {
-    for spare_count in [0, 31] {
+    for spare_count in [0, 31, 32] {
         let damage = find_damage_without_oldest_segment(spare_count);
         assert!(matches!(damage, Some(LogDamage::MissingStart { .. })), "{damage:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: the lost segment counts as trimmed")]
-fn missing_oldest_segment_of_a_version_1_log_with_32_spare_files_is_damage() {
-    let damage = find_damage_without_oldest_segment(32);
-    assert!(damage.is_some(), "known issue: the lost segment counts as trimmed");
 }
 
 #[test]
