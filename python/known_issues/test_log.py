@@ -40,62 +40,6 @@ def test_record_survives_two_older_disks_when_no_process_knows_of_it() -> None:
 
 
 @known_issue
-def test_claim_fences_a_stopped_replica_that_cannot_reach_the_archive() -> None:
-    with Cluster() as cluster:
-        cluster.wait_until_archived(cluster.append_batch(Batch().write((1, 0), 0, b"x")))
-        for node in cluster.replicas + cluster.servers:
-            node.kill_process()
-        replica, config_text = cluster.replicas[0], cluster.config_path.read_text()
-        shutil.copytree(replica.data_directory, cluster.directory / "copy")
-        copy_text = config_text.replace(replica.data_directory.name, "copy")
-        copy_address = f"{cluster.host}:31450"
-        cluster.config_path.write_text(copy_text.replace(replica.address, copy_address))
-        replica.start_process()
-        arguments = ["archive", "claim", "--old-replicas-are-stopped", "--accept-loss-after=0"]
-        wait_until(
-            "the copy has claimed the archive",
-            lambda: cluster.run_command(*arguments, check=False).returncode == 0,
-        )
-        replica.kill_process()
-        cluster.remove_marks()
-        cluster.config_path.write_text(config_text)
-        cluster.archive_directory.rename(cluster.directory / "unreachable")
-        replica.start_process()
-        end = cluster.append_batch(Batch().write((1, 0), 0, b"y"))
-        check_promise(False, f"the old replica acknowledged position {end} after the claim")
-
-
-@known_issue
-def test_claim_from_a_directory_that_was_replaced_during_an_outage_is_refused() -> None:
-    with Cluster() as cluster:
-        archived_end = cluster.append_batch(Batch().write((1, 0), 0, b"x"))
-        cluster.wait_until_archived(archived_end)
-        for node in cluster.replicas + cluster.servers:
-            node.kill_process()
-        replica, config_text = cluster.replicas[0], cluster.config_path.read_text()
-        unmounted_directory = cluster.archive_directory.rename(cluster.directory / "unmounted")
-        shutil.copytree(replica.data_directory, cluster.directory / "copy")
-        cluster.config_path.write_text(config_text.replace(replica.data_directory.name, "copy"))
-        replica.start_process()
-        end = cluster.append_batch(Batch().write((1, 0), 0, b"y"))
-        replica.kill_process()
-        cluster.remove_marks()
-        unmounted_directory.rename(cluster.archive_directory)
-        new_address = f"{cluster.host}:31450"
-        cluster.config_path.write_text(config_text.replace(replica.address, new_address))
-        replica.start_process()
-
-        def run_claim() -> str | None:
-            result = cluster.run_command("archive", "claim", check=False)
-            if result.returncode == 0:
-                return "succeeded"
-            return "refused" if "--accept-loss-after" in result.stderr else None
-
-        outcome = wait_until("the claim succeeds or names a loss", run_claim)
-        check_promise(outcome == "refused", f"the claim dropped {archived_end}..{end}")
-
-
-@known_issue
 def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start() -> None:
     with Cluster(replica_count=3, server_count=1, copies=1, history="1s") as cluster:
         cluster.wait_until_archived(cluster.append_batch(Batch().write((1, 0), 0, b"x")))

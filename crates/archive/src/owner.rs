@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 
 use object_store::PutMode;
 use object_store::path::Path;
@@ -151,19 +150,6 @@ impl Archive {
     ) -> Result<BTreeMap<ReplicaId, String>, ArchiveError> {
         let owner = self.read_owner().await?.1.unwrap_or_default();
         Ok(owner.get_replaced_addresses(&list_addresses(config)))
-    }
-
-    /// Returns the path and the inode of each data directory that the owner has on this host.
-    pub async fn list_local_owner_directories(
-        &self,
-    ) -> Result<BTreeMap<ReplicaId, (PathBuf, u64)>, ArchiveError> {
-        let (owner, prefix) =
-            (self.read_owner().await?.1.unwrap_or_default(), get_host_name() + ":");
-        let parse_directory = |(id, directory): (ReplicaId, String)| {
-            let (path, inode) = directory.strip_prefix(&prefix)?.rsplit_once(':')?;
-            Some((id, (path.into(), inode.parse().ok()?)))
-        };
-        Ok(owner.directories.into_iter().filter_map(parse_directory).collect())
     }
 
     /// Fails if the archive has an owner other than the log of `claimant`, which has `lineage`.

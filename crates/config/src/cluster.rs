@@ -98,6 +98,9 @@ pub struct ClusterConfig {
     pub tls: Option<TlsConfig>,
     /// Runs without an archive. Either this or `archive` is required.
     pub no_archive: bool,
+    /// Allows a single log replica under `no_archive` at an address other than loopback.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_unfenced_replica: bool,
     /// Where log segments and page snapshots go.
     pub archive: Option<ArchiveConfig>,
     /// The log replicas.
@@ -141,6 +144,7 @@ impl Default for ClusterConfig {
             allow_plaintext: false,
             tls: None,
             no_archive: false,
+            allow_unfenced_replica: false,
             archive: None,
             log_replicas: Vec::new(),
             page_servers: Vec::new(),
@@ -276,6 +280,25 @@ impl ClusterConfig {
         check_unique("address", self.list_nodes().map(|node| node.address))?;
         check_unique("log_replica id", self.log_replicas.iter().map(|replica| replica.id))?;
         check_unique("page_server id", self.page_servers.iter().map(|server| server.id))
+    }
+
+    /// Fails if the log has neither peers nor an archive that would stop a replaced replica on
+    /// another machine. Only the replica checks this, so that clients need no new key.
+    pub fn check_fencing(&self) -> Result<(), String> {
+        match &self.log_replicas[..] {
+            [LogReplicaConfig { address, .. }]
+                if self.no_archive
+                    && !self.allow_unfenced_replica
+                    && !parse_host(address).is_some_and(is_loopback_host) =>
+            {
+                Err(format!(
+                    "the only log replica at {address} has no archive, so nothing stops it and a \
+                     copy of it from both acknowledging appends; configure 3 replicas or an \
+                     [archive], or set allow_unfenced_replica = true"
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn validate_ranges(&self) -> Result<(), String> {

@@ -7,18 +7,15 @@ use surgepage_format::Position;
 use surgepage_log::Limits;
 use surgepage_log::entry::{Entry, LogPoint};
 use surgepage_log::storage::{LogStorage, ReadError, ReadStart};
-use surgepage_protocol::control::log::DiskTrust;
-use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_protocol::ReplicaId;
 
 use crate::LogServerError;
 use crate::disk::FileDisk;
-use crate::log_checksum::compute_range_checksum;
 
 /// The log in a stopped replica's data directory, including entries that may not be committed.
 pub struct OfflineLog {
     storage: Arc<LogStorage>,
     end: LogPoint,
-    disk_trust: DiskTrust,
 }
 
 impl OfflineLog {
@@ -29,7 +26,7 @@ impl OfflineLog {
         if let Some(damage) = recovered.damage {
             tracing::warn!("{damage}");
         }
-        Ok(Self { storage, end: recovered.get_end(), disk_trust: recovered.vote.trust })
+        Ok(Self { storage, end: recovered.get_end() })
     }
 
     /// Returns the position before the first record.
@@ -40,20 +37,6 @@ impl OfflineLog {
     /// Returns the position of the last record.
     pub fn get_end(&self) -> Position {
         self.end.position
-    }
-
-    /// Returns what the replica would know about this disk after a reboot.
-    pub fn get_disk_trust(&self) -> DiskTrust {
-        self.disk_trust
-    }
-
-    /// Returns the CRC-32C of the log's bytes from `start` to `end`.
-    pub async fn compute_checksum(
-        &self,
-        start: Position,
-        end: Position,
-    ) -> Result<u32, ServiceError> {
-        compute_range_checksum(start, end, async |position| Ok(self.read_entries(position)?)).await
     }
 
     /// Reads about 1 MiB of entries, from the first that ends after `position`.

@@ -82,6 +82,7 @@ impl NodeArguments {
 /// Checks what any node of the valid `config` would refuse at its start.
 pub fn check_node_settings(config: &ClusterConfig) -> Result<(), UsageError> {
     check_names(config)?;
+    config.check_fencing().map_err(UsageError)?;
     let result = config.page_servers.iter().try_for_each(check_server_config);
     result.map_err(|error| UsageError(error.to_string()))
 }

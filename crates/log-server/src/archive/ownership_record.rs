@@ -74,14 +74,13 @@ pub(super) fn load_record(handle: &LogHandle) -> OwnershipRecord {
             (record.member_directory, record.inherited_archive_id) = (None, None);
         }
         if is_outdated {
-            // `url` may be an unmounted path of the same archive. Until the archive there has accepted
-            // the replica, its `addresses` keep a relocated one from serving, and `conflict` any other.
-            record.conflict = url.as_ref().filter(|_| !is_relocated).map(|url| {
-                format!(
+            // `url` may be an unmounted path of the same archive, so only its acceptance ends a conflict.
+            if let (Some(conflict), Some(url)) = (&mut record.conflict, &url) {
+                *conflict = format!(
                     "the previous archive refused this replica, and {url} has not accepted it yet; \
                      make that archive reachable, or run `surgepage archive create` if it is new"
-                )
-            });
+                );
+            }
             if !is_relocated {
                 record.addresses.clear();
             }

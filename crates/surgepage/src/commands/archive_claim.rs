@@ -21,7 +21,6 @@ use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use super::claiming_log::ClaimingLog;
-use super::old_log_directories::find_old_log;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -31,8 +30,7 @@ const OWNER_READ_TIME: Duration = Duration::from_secs(2);
 
 /// What is known about a replica of the previous owner.
 enum OldReplica {
-    /// No such process listens at its address. One that starts reads the owner before it serves.
-    /// Its disk may hold log that is not archived.
+    /// No such process listens at its address. Its disk may hold log that is not archived.
     Absent,
     /// It has acknowledged nothing past `log_end`.
     Running {
@@ -72,54 +70,33 @@ pub async fn claim_archive(
                     "the old log replica {id} at {address} may still acknowledge appends: {error}; \
                      make it reachable, or stop it for good and add --old-replicas-are-stopped"
                 ),
+                OldReplica::Absent if !are_old_replicas_stopped => anyhow::bail!(
+                    "the old log replica {id} at {address} would serve if it started during an \
+                     outage of the archive; start it, or stop it for good and add \
+                     --old-replicas-are-stopped"
+                ),
                 state => Ok((id, address, state)),
             }
         });
         join_all(calls).await.into_iter().collect::<anyhow::Result<Vec<_>>>()
     };
-    // The change of the owner discards these.
-    let local_directories = archive.list_local_owner_directories().await?;
     // Every saved record is on a replica of any quorum.
-    let check_quorum = async |log: &ClaimingLog, mut trust_levels: BTreeMap<_, DiskTrust>| {
-        let is_quorum = |trust_levels: &BTreeMap<ReplicaId, DiskTrust>| {
-            has_quorum(trust_levels.values().copied(), config.log_replicas.len(), false)
-        };
-        if old_addresses.is_empty() || is_quorum(&trust_levels) {
-            return Ok(());
-        }
-        let is_later_loss_accepted = accept_loss_after.is_some_and(|position| position <= saved);
-        for (&id, (path, inode)) in &local_directories {
-            let Some(old_log) = find_old_log(client, id, path, *inode).await else { continue };
-            if let Some(offline_log) = old_log.offline_log {
-                let name = format!("the old log replica's directory {}", path.display());
-                let (start, end) = (offline_log.get_start(), offline_log.get_end());
-                let compute_checksum = async |request: &ComputeLogChecksum| {
-                    Ok(Some(offline_log.compute_checksum(request.start, request.end).await?))
-                };
-                log.compare_with_old_log(&name, start..end, accept_loss_after, compute_checksum)
-                    .await?;
-                ensure!(
-                    end <= saved || is_later_loss_accepted,
-                    "{name} holds log up to position {end}, but this log ends at {saved}; copy it \
-                     again, or add --accept-loss-after {saved} to drop the rest"
-                );
-            }
-            trust_levels.insert(id, old_log.disk_trust);
-        }
+    let check_quorum = |states: &[(ReplicaId, &String, OldReplica)]| {
+        let trust_levels = states.iter().filter_map(|(_, _, state)| state.get_disk_trust());
         ensure!(
-            is_quorum(&trust_levels) || is_later_loss_accepted,
-            "too few old log replicas answer, or have a readable directory on this host, so they may \
-             hold saved log that is not archived; start them, or add --accept-loss-after {saved} if \
-             this log was copied after their last append, or to drop every record that it lacks"
+            old_addresses.is_empty()
+                || has_quorum(trust_levels, config.log_replicas.len(), false)
+                || accept_loss_after.is_some_and(|position| position <= saved),
+            "too few old log replicas answer, so they may hold saved log that is not archived; \
+             start them, or add --accept-loss-after {saved} if this log was copied after their last \
+             append, or to drop every record that it lacks"
         );
         Ok(())
     };
     let states = contact_old_replicas(None).await?;
     check_old_log_ends(&states, saved)?;
     compare_running_logs(&log, connector, &states, accept_loss_after).await?;
-    let trust_levels =
-        states.iter().filter_map(|(id, _, state)| Some((*id, state.get_disk_trust()?)));
-    check_quorum(&log, trust_levels.collect()).await?;
+    check_quorum(&states)?;
 
     let claim_id = Uuid::new_v4();
     archive.move_ownership(config, &lineage, claim_id).await?;
@@ -170,9 +147,7 @@ pub async fn claim_archive(
         "the claim is incomplete, and neither cluster serves; to keep the old replicas' log, run this \
          command with the old cluster's file",
     )?;
-    let trust_levels =
-        states.iter().filter_map(|(id, _, state)| Some((*id, state.get_disk_trust()?)));
-    check_quorum(&log, trust_levels.collect()).await.context(incomplete)?;
+    check_quorum(&states).context(incomplete)?;
 
     // A replica that misses this learns the id from its peers. Earlier releases need none.
     let grant = &AnnounceArchiveClaim { claim_id: Some(claim_id), ..fence };

@@ -72,6 +72,9 @@ pub struct Arguments {
     /// Run without an archive, so that losing every copy of a shard loses data
     #[arg(long)]
     no_archive: bool,
+    /// Allow one log replica with --no-archive, although nothing can fence it once it is replaced
+    #[arg(long, requires = "no_archive")]
+    allow_unfenced_replica: bool,
     /// Run without TLS, so that anybody who reaches a node has full access
     #[arg(long)]
     allow_plaintext: bool,
@@ -139,6 +142,7 @@ impl Arguments {
             allow_plaintext: self.allow_plaintext,
             tls: (!self.allow_plaintext).then(TlsConfig::default),
             no_archive: self.no_archive,
+            allow_unfenced_replica: self.allow_unfenced_replica,
             archive: self.archive.clone().map(|url| ArchiveConfig {
                 url,
                 endpoint: self.archive_endpoint.clone(),

@@ -8,6 +8,7 @@ use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::set_own_kind;
 
 use crate::arguments::NodeArguments;
+use crate::exit_status::UsageError;
 use crate::record_format::create_record_format;
 
 /// Run one log replica until SIGTERM, on which a leader first hands over
@@ -29,6 +30,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     set_own_kind(PeerKind::LogReplicas);
     let id = ReplicaId(arguments.node.id);
     let mut config = arguments.node.load_config(NodeId::LogReplica(id))?;
+    config.check_fencing().map_err(UsageError)?;
     if let Some(directory) = arguments.witness_directory {
         config.witness_copy_directory = config.witness_directory.replace(directory);
     }

@@ -22,7 +22,6 @@ mod leases;
 mod log;
 mod log_server;
 mod ok_to_stop;
-mod old_log_directories;
 mod overrides;
 mod page_server;
 mod plan;

@@ -114,7 +114,12 @@ async fn claim_fails_if_an_old_replica_that_refuses_connections_holds_more_log()
 
     // The command waits only for a limited time, so a busy machine can need another one.
     wait_until("the claim fails", async || {
-        let output = copy.run_command(&["archive", "claim", "--accept-loss-after=0"]);
+        let output = copy.run_command(&[
+            "archive",
+            "claim",
+            "--old-replicas-are-stopped",
+            "--accept-loss-after=0",
+        ]);
         output.stderr.contains("but this log ends at").then_some(())
     })
     .await;
@@ -164,14 +169,14 @@ async fn start_outdated_copy() -> (TestCluster, TestCluster, Position) {
 
 async fn run_claim(cluster: &TestCluster, options: &[&str]) -> CommandOutput {
     wait_until("the command finds the leader", async || {
-        let output = cluster.run_command(&[&["archive", "claim"], options].concat());
+        let output = cluster
+            .run_command(&[&["archive", "claim", "--old-replicas-are-stopped"], options].concat());
         (!output.stderr.contains("has no leader")).then_some(output)
     })
     .await
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a clone's directory counts as the old replica's")]
 async fn claim_on_a_clone_of_the_old_machine_drops_no_unarchived_log() {
     let (original, copy, _) = start_outdated_copy().await;
     // On a clone, the older files are in a directory with the original's host, path and inode.
@@ -183,30 +188,20 @@ async fn claim_on_a_clone_of_the_old_machine_drops_no_unarchived_log() {
     }
     copy_path(&directory.with_extension("image"), directory);
     let output = run_claim(&copy, &[]).await;
-    assert_ne!(
-        output.exit_code,
-        Some(0),
-        "known issue: a clone's directory counts as the old replica's"
-    );
     output.expect_error(1, "--accept-loss-after");
 }
 
 #[tokio::test]
 async fn claim_fails_if_a_stopped_old_replica_holds_unarchived_log() {
     let (original, copy, archived_end) = start_outdated_copy().await;
-    let source = &original.get_config().log_replicas[0].data_directory;
-    run_claim(&copy, &[]).await.expect_error(1, "holds log up to position");
-
-    // The command cannot read a directory on another machine either.
-    fs::rename(source, source.with_extension("unmounted")).unwrap();
+    let accept_loss = format!("--accept-loss-after={archived_end}");
+    let output = copy.run_command(&["archive", "claim", &accept_loss]);
+    output.expect_error(1, "add --old-replicas-are-stopped");
     let advice = format!("start them, or add --accept-loss-after {archived_end} ");
     let later_position = (archived_end + 1).to_string();
-    for options in
-        [&[][..], &["--old-replicas-are-stopped"], &["--accept-loss-after", &later_position]]
-    {
+    for options in [&[][..], &["--accept-loss-after", &later_position]] {
         run_claim(&copy, options).await.expect_error(1, &advice);
     }
-    fs::rename(source.with_extension("unmounted"), source).unwrap();
 
     // The refusals have left the archive to the original.
     original.start_all().unwrap();
@@ -306,7 +301,7 @@ async fn replicas_that_move_at_once_serve_nothing_until_a_new_archive_url_is_che
     let url = format!("file://{}", cluster.directory.path().join("other-mount").display());
     cluster.update_config(|config| config.archive.as_mut().unwrap().url = url).unwrap();
     cluster.start_all().unwrap();
-    wait_for_archive_problem(&cluster, "archive_unverified").await;
+    wait_for_archive_problem(&cluster, "archive_diverged").await;
 
     // A copy gets its own archive in this way.
     wait_until("the archive is created", async || {

@@ -147,7 +147,12 @@ async fn replica_that_stays_follows_a_claim_after_earlier_moves() {
     // The claim is repeated, because it does not wait for every replica.
     cluster.start_all().unwrap();
     wait_until("replica 2 has the claimed addresses", async || {
-        cluster.run_command(&["archive", "claim", "--accept-loss-after=0"]);
+        cluster.run_command(&[
+            "archive",
+            "claim",
+            "--old-replicas-are-stopped",
+            "--accept-loss-after=0",
+        ]);
         let view = cluster.connect().call_replica(id, &GetLogView {}).await.ok()?;
         (view.moved_replicas.first()?.address == second_ports[0].get_address()).then_some(())
     })
@@ -176,7 +181,12 @@ async fn replica_that_is_down_during_a_claim_follows_it_after_earlier_moves() {
     cluster.kill(nodes[2]);
     nodes[..2].iter().for_each(|node| cluster.start(*node).unwrap());
     wait_until("the claim succeeds", async || {
-        let output = cluster.run_command(&["archive", "claim", "--accept-loss-after=0"]);
+        let output = cluster.run_command(&[
+            "archive",
+            "claim",
+            "--old-replicas-are-stopped",
+            "--accept-loss-after=0",
+        ]);
         (output.exit_code == Some(0)).then_some(())
     })
     .await;

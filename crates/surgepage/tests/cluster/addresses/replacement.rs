@@ -8,7 +8,7 @@ use surgepage_transport::{Connector, Endpoint};
 
 use crate::checked_load::CheckedLoad;
 use crate::damage::backup::copy_path;
-use crate::harness::{BINARY, TIMEOUT, TestCluster, encode_write, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, encode_write, wait_until};
 
 /// Pauses the leader until another replica leads.
 async fn force_election(cluster: &TestCluster) {
@@ -178,8 +178,16 @@ pub(super) async fn wait_for_stored_address(cluster: &TestCluster, port: &PortRe
 pub(super) async fn claim_archive(cluster: &TestCluster) {
     cluster.start_all().unwrap();
     wait_until("the claim succeeds", async || {
-        (cluster.run_command(&["archive", "claim", "--accept-loss-after=0"]).exit_code == Some(0))
-            .then_some(())
+        (cluster
+            .run_command(&[
+                "archive",
+                "claim",
+                "--old-replicas-are-stopped",
+                "--accept-loss-after=0",
+            ])
+            .exit_code
+            == Some(0))
+        .then_some(())
     })
     .await;
 }
@@ -301,70 +309,18 @@ async fn only_replica_without_an_archive_is_replaced_only_if_its_old_process_is_
     assert!(client.get_page(page, position).await.unwrap().is_some());
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: restarted page servers do not probe the old address")]
-async fn restarted_page_servers_refuse_the_move_of_a_paused_only_replica() {
+#[test]
+fn only_replica_without_an_archive_starts_beyond_loopback_only_if_that_is_allowed() {
     let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
-    let mut cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
-    let (node, port) = (NodeId::LogReplica(ReplicaId(0)), PortReservation::acquire().unwrap());
-    cluster.pause(node);
-    cluster.set_address(node, &port.get_address(), None);
-    let servers = &cluster.list_nodes()[1..];
-    servers.iter().for_each(|server| cluster.kill(*server));
-    servers.iter().for_each(|server| cluster.start(*server).unwrap());
-    let output = wait_until("a page server answers the command", async || {
-        let output = cluster.run_command(&["log", "replace-replica", "--id", "0"]);
-        let errors = ["no node answered", "no node confirmed"];
-        (!errors.iter().any(|error| output.stderr.contains(error))).then_some(output)
-    })
-    .await;
-    assert_ne!(
-        output.exit_code,
-        Some(0),
-        "known issue: restarted page servers do not probe the old address"
-    );
-    output.expect_error(1, "add --old-replica-is-stopped");
-}
-
-/// Only `cluster.toml` changes, so `log replace-replica` cannot refuse the move.
-#[tokio::test]
-#[should_panic(expected = "known issue: the replaced process acknowledges appends")]
-async fn old_process_of_a_replaced_only_replica_acknowledges_nothing() {
-    let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
-    let mut cluster = TestCluster::start_with(layout, |config| config.no_archive = true).await;
-    let (node, port) = (NodeId::LogReplica(ReplicaId(0)), PortReservation::acquire().unwrap());
-    let append_text = async |client: Client, text| {
-        client.open_writer().await?.append(encode_write(PageId::new(1, 0), 0, text)).await
-    };
-    append_text(cluster.connect(), b"one").await.unwrap();
-    let old_config = cluster.get_config().clone();
-
-    cluster.pause(node);
-    let directory = &old_config.log_replicas[0].data_directory;
-    copy_path(directory, &directory.with_extension("moved"));
-    cluster.set_address(node, &port.get_address(), None);
-    cluster
-        .update_config(|config| {
-            let replica = &mut config.log_replicas[0];
-            (replica.data_directory, replica.metrics_address) =
-                (directory.with_extension("moved"), None);
-        })
-        .unwrap();
-    // The new host has no mark.
-    std::fs::remove_file(surgepage_log_server::get_mark_path(&old_config, ReplicaId(0))).unwrap();
-    let mut command = tokio::process::Command::new(BINARY);
-    command.args(["log-server", "--id=0", "--cluster"]).arg(cluster.get_config_path());
-    let _new_process = command.kill_on_drop(true).spawn().unwrap();
-    let expected_range = append_text(cluster.connect(), b"new").await.unwrap();
-
-    // The old process and its clients reach no page server, from which they could learn of the move.
-    cluster.list_nodes()[1..].iter().for_each(|node| cluster.kill(*node));
-    cluster.resume(node);
-    let old_client = Client::new(&old_config).unwrap().with_timeout(TIMEOUT);
-    if let Ok(range) = append_text(old_client, b"old").await {
-        assert_ne!(
-            range.end, expected_range.end,
-            "known issue: the replaced process acknowledges appends"
-        );
+    let mut cluster = TestCluster::create(layout, |config| {
+        (config.no_archive, config.allow_plaintext) = (true, true)
+    });
+    cluster.run_command(&["check-config"]).expect_success();
+    let node = NodeId::LogReplica(ReplicaId(0));
+    cluster.set_address(node, "log1.invalid:7400", Some(&cluster.get_address(node)));
+    for command in [&["check-config"][..], &["log-server", "--id=0"]] {
+        cluster.run_command(command).expect_error(2, "set allow_unfenced_replica = true");
     }
+    cluster.update_config(|config| config.allow_unfenced_replica = true).unwrap();
+    cluster.run_command(&["check-config"]).expect_success();
 }

@@ -81,6 +81,27 @@ async fn fenced_replicas_serve_nothing_until_the_archive_at_a_new_url_accepts_th
 }
 
 #[tokio::test]
+async fn fence_outlasts_a_start_with_other_addresses_and_another_archive_url() {
+    let (mut original, _) = start_with_history(50_000).await;
+    let copy = start_copy(&original).await;
+    copy.run_command(&["archive", "claim"]).expect_success();
+    original.kill_all();
+    let (own_replicas, other) =
+        (original.get_config().log_replicas.clone(), create_twin(&original));
+    original.update_config(|config| config.archive.as_mut().unwrap().url += "-other").unwrap();
+    for replicas in [&other.get_config().log_replicas, &own_replicas] {
+        let set_addresses = |config: &mut ClusterConfig| {
+            let pairs = config.log_replicas.iter_mut().zip(replicas);
+            pairs.for_each(|(own, other)| own.address.clone_from(&other.address));
+        };
+        original.update_config(set_addresses).unwrap();
+        remove_marks(&original);
+        assert_refused(&original, "has not accepted it yet").await;
+        original.kill_all();
+    }
+}
+
+#[tokio::test]
 async fn claim_is_refused_while_an_old_replica_is_silent_or_has_saved_more() {
     let (original, _) = start_with_history(50_000).await;
     let copy = start_copy(&original).await;
@@ -182,7 +203,7 @@ async fn claim_is_refused_if_a_shorter_old_log_holds_other_records() {
     remove_marks(&original);
     assert_refused(&copy, CONFLICT).await;
     let accept_loss = format!("--accept-loss-after={shared_end}");
-    run_claim(&copy, &[&accept_loss]).await.expect_success();
+    run_claim(&copy, &["--old-replicas-are-stopped", &accept_loss]).await.expect_success();
     start_as_owner(&copy).await;
     let copy_end = append_bytes(&copy, &[2; 100]).await;
     assert!(copy_end < original_end);
@@ -190,14 +211,10 @@ async fn claim_is_refused_if_a_shorter_old_log_holds_other_records() {
 
     // The original's end is after the difference, so it does not accept that loss.
     let accept_later_loss = format!("--accept-loss-after={original_end}");
-    for expected in ["the old log replica at", "the old log replica's directory"] {
-        for options in [&[][..], &[accept_later_loss.as_str()]] {
-            let output = run_claim(&original, options).await;
-            assert!(output.stderr.contains(expected), "{}", output.stderr);
-            output.expect_error(1, "holds other records");
-        }
-        copy.kill_all();
+    for options in [&[][..], &[accept_later_loss.as_str()]] {
+        run_claim(&original, options).await.expect_error(1, "holds other records");
     }
+    copy.kill_all();
 
     // The copy still owns the archive, and uploads its record.
     set_upload_interval(&mut copy, Duration::from_millis(100));
@@ -235,7 +252,13 @@ async fn old_replicas_are_refused_whatever_addresses_they_share_with_the_claiman
         } else {
             start_as_owner(&copy).await;
         }
-        copy.run_command(&["archive", "claim"]).expect_success();
+        copy.run_command(&[
+            "archive",
+            "claim",
+            "--old-replicas-are-stopped",
+            "--accept-loss-after=0",
+        ])
+        .expect_success();
         start_as_owner(&copy).await;
         // An empty replica learns the claim's id from its peers.
         copy.wipe(copy.list_nodes()[2]).unwrap();
@@ -251,7 +274,7 @@ async fn old_replicas_are_refused_whatever_addresses_they_share_with_the_claiman
 }
 
 #[tokio::test]
-async fn replicas_that_keep_or_rename_their_directories_claim_without_accepting_a_loss() {
+async fn replicas_that_keep_or_rename_their_directories_must_accept_a_loss() {
     let (original, mut history) = start_with_history(50_000).await;
     original.kill_all();
     remove_marks(&original);
@@ -265,7 +288,12 @@ async fn replicas_that_keep_or_rename_their_directories_claim_without_accepting_
         fs::rename(old.data_directory, new.data_directory).unwrap();
     }
     assert_refused(&moved, CONFLICT).await;
-    moved.run_command(&["archive", "claim"]).expect_success();
+    run_claim(&moved, &["--old-replicas-are-stopped"])
+        .await
+        .expect_error(1, "add --accept-loss-after");
+    run_claim(&moved, &["--old-replicas-are-stopped", "--accept-loss-after=0"])
+        .await
+        .expect_success();
     assert_archive_continues(&moved, &mut history).await;
 }
 

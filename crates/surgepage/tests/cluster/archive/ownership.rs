@@ -108,7 +108,8 @@ async fn copied_data_directories_are_refused_until_they_claim_the_archive() {
     let copy = create_twin(&original);
     copy_data_directories(&original, &copy);
     assert_refused(&copy, "belongs to the log replicas at").await;
-    copy.run_command(&["archive", "claim"]).expect_success();
+    copy.run_command(&["archive", "claim", "--old-replicas-are-stopped", "--accept-loss-after=0"])
+        .expect_success();
     assert_archive_continues(&copy, &mut history).await;
     copy.kill_all();
     remove_marks(&copy);

@@ -41,7 +41,12 @@ async fn claim_is_refused_if_the_log_is_trimmed_past_the_archive() {
     // The option does not apply to archived log. The command also fails until a leader is elected.
     let output =
         wait_until("the claim succeeds, or is refused for the archive's log", async || {
-            let output = copy.run_command(&["archive", "claim", "--accept-loss-after=0"]);
+            let output = copy.run_command(&[
+                "archive",
+                "claim",
+                "--old-replicas-are-stopped",
+                "--accept-loss-after=0",
+            ]);
             let is_refused = output.stderr.contains("the archive's log");
             (output.exit_code == Some(0) || is_refused).then_some(output)
         })
