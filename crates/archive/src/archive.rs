@@ -36,6 +36,9 @@ pub(crate) struct Identity {
     pub first_archived: Option<Position>,
     /// A random id in every other object. Format version 1 has none.
     pub archive_id: Option<Uuid>,
+    /// Whether every writer has indexed its named objects. Archives before 0.3.0 do not say.
+    #[serde(default)]
+    pub indexes_objects: bool,
 }
 
 impl Identity {
@@ -66,6 +69,13 @@ impl Archive {
                  {IMPORT_COMPLETE_PATH} is missing: run the same command again to resume it"
             )));
         }
+        Ok(archive)
+    }
+
+    /// Like [`Self::open`], but every write and deletion through the handle or its clones fails.
+    pub async fn open_read_only(config: &ClusterConfig) -> Result<Self, ArchiveError> {
+        let mut archive = Self::open(config).await?;
+        archive.backend.is_read_only = true;
         Ok(archive)
     }
 
@@ -165,6 +175,7 @@ impl Archive {
             import_source: None,
             first_archived: None,
             archive_id: Some(Uuid::new_v4()),
+            indexes_objects: true,
         };
         let backend = Backend::open(config.clone(), may_create).await?;
         Ok(Self { backend, config, cluster_id: cluster.cluster_id, identity })
@@ -186,6 +197,7 @@ impl Archive {
         self.identity.archive_id = stored.archive_id;
         self.identity.import_source.clone_from(&stored.import_source);
         self.identity.first_archived = stored.first_archived;
+        self.identity.indexes_objects = stored.indexes_objects;
         if stored != self.identity {
             return Err(ArchiveError::Invalid(format!(
                 "the archive at {} was created with record_format = {:?}, start_position = {} and \

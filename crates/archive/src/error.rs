@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use surgepage_format::Position;
+use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 /// The failure of an operation on the archive.
@@ -77,6 +78,24 @@ pub enum ArchiveError {
          expired, or an archive object under manifests/ is missing"
     )]
     NoSnapshot { requested: Position },
+    /// The only source of a shard is a snapshot that may lack pages.
+    #[error(
+        "the only source of shard {} at position {requested} is a snapshot of 0.1.0 or 0.1.1, which \
+         may lack pages; use a position after the upgrade, or set accept_unverified_snapshots = true \
+         in [archive] and check the result as CHANGELOG.md describes",
+        shard.0
+    )]
+    UnverifiedSnapshot { shard: ShardId, requested: Position },
+    /// The index of named objects is incomplete, so a lost object would not be noticed.
+    #[error(
+        "the archive object objects/{name} is not in object-index/, like every object of 0.1.0 and \
+         0.1.1, so a restore cannot detect a missing one; write each again with \
+         `Archive::put_object`, or set accept_unverified_snapshots = true in [archive]"
+    )]
+    UnindexedObject { name: String },
+    /// The handle is from [`crate::Archive::open_read_only`].
+    #[error("cannot change the archive object {object}: the archive is opened read-only")]
+    ReadOnly { object: String },
     /// The position precedes the cluster's start, or retention has deleted it.
     #[error("position {requested} is older than the archive retains")]
     Expired { requested: Position },

@@ -26,18 +26,26 @@ impl Archive {
         name.split_once('/').is_none_or(|(directory, _)| directory != self.identity.record_format)
     }
 
-    /// Copies the named objects to `target`. It fails if an indexed object is missing.
+    /// Copies the named objects to `target`. It fails if an indexed object is missing, or if the
+    /// index may be incomplete.
     pub(crate) async fn copy_objects(&self, target: &Self) -> Result<(), ArchiveError> {
-        let (_, mut names) = self.read_object_index().await?;
-        // Earlier releases index nothing.
-        names.extend(self.list_objects("").await?);
+        let mut names = BTreeSet::from_iter(self.list_objects("").await?);
+        let (generation, indexed_names) = self.read_object_index().await?;
+        names.extend(indexed_names.iter().cloned());
+        // Under a complete index, an object without an entry is from an unfinished write or deletion.
+        let accepts_unindexed = self.config.accept_unverified_snapshots
+            || (self.identity.indexes_objects && generation > 0);
         for name in names.iter().filter(|name| self.is_copied_by_restore(name)) {
             match self.get_object(name).await? {
+                Some(_) if !accepts_unindexed && !indexed_names.contains(name) => {
+                    return Err(ArchiveError::UnindexedObject { name: name.clone() });
+                }
                 Some(contents) => target.put_object(name, contents).await?,
                 None if self.read_object_index().await?.1.contains(name) => {
                     return Err(ArchiveError::Invalid(format!(
                         "the archive object objects/{name} is missing; put it back, or delete \
-                         {INDEX_DIRECTORY}/ to restore without it"
+                         {INDEX_DIRECTORY}/ and set accept_unverified_snapshots = true in [archive] \
+                         to restore without it"
                     )));
                 }
                 // A running source has deleted it.

@@ -61,6 +61,11 @@ impl Archive {
         {
             return Err(ArchiveError::NoSnapshot { requested: history_start });
         }
+        if !self.config.accept_unverified_snapshots
+            && let Some((&shard, _)) = snapshots.iter().find(|(_, snapshot)| !snapshot.is_verified)
+        {
+            return Err(ArchiveError::UnverifiedSnapshot { shard, requested: history_start });
+        }
         let mut spill = RecordSpill::create(&options, self.identity.shard_count, 1)?;
         for shard in &shards.0 {
             spill.select_records(*shard, self.get_replay_start(snapshots.get(shard)));

@@ -1,4 +1,5 @@
-//! Snapshots of earlier releases may lack pages, so they are used only where nothing else has the shard.
+//! Snapshots of 0.1.0 and 0.1.1 may lack pages. They are used only where nothing else has the shard,
+//! and only under `accept_unverified_snapshots`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -19,6 +20,13 @@ fn filter_unverified_shards(snapshots: &Snapshots) -> ShardSet {
 }
 
 impl Archive {
+    /// Returns a handle whose reconstructions use unverified snapshots whatever the configuration.
+    /// Its caller must check [`crate::Reconstruction::is_verified`] before it trusts a page's absence.
+    pub fn with_unverified_snapshots(mut self) -> Self {
+        self.config.accept_unverified_snapshots = true;
+        self
+    }
+
     /// Returns those of `shards` that have an unverified snapshot, and no verified one as new.
     pub async fn list_unverified_shards(
         &self,
@@ -44,10 +52,12 @@ impl Archive {
         options: ReconstructOptions,
     ) -> Result<(), ArchiveError> {
         let shards = self.list_shards();
-        let reconstruction = Arc::new(self.reconstruct_history(&shards, positions, options).await?);
+        let archive = self.clone().with_unverified_snapshots();
+        let reconstruction =
+            Arc::new(archive.reconstruct_history(&shards, positions, options).await?);
         if let Some(shard) = shards.0.iter().find(|shard| !reconstruction.is_verified(**shard)) {
             return Err(ArchiveError::Invalid(format!(
-                "shard {} has only a snapshot of an earlier release, which may lack pages",
+                "shard {} has only a snapshot of 0.1.0 or 0.1.1, which may lack pages",
                 shard.0
             )));
         }

@@ -30,6 +30,10 @@ pub struct ArchiveConfig {
     /// The least log between two snapshots of a shard. A larger database waits for its own size.
     #[serde(serialize_with = "serialize_exact_size")]
     pub min_snapshot_distance: ByteSize,
+    /// Whether exports, restores and rebuilds may use snapshots and named objects of 0.1.0 and 0.1.1
+    /// that may be incomplete, where the archive has no other source.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub accept_unverified_snapshots: bool,
 }
 
 impl Default for ArchiveConfig {
@@ -42,6 +46,7 @@ impl Default for ArchiveConfig {
             retention: Duration::from_hours(7 * 24),
             upload_interval: Duration::from_secs(5),
             min_snapshot_distance: ByteSize::gb(1),
+            accept_unverified_snapshots: false,
         }
     }
 }

@@ -29,7 +29,7 @@ impl RestoredDatabase {
         if source.record_format != "postgres" {
             return Ok(None);
         }
-        let source = MetadataStore::open(source).await?;
+        let source = MetadataStore::open_read_only(source).await?;
         let chunk_directory = TempDir::new_in(std::env::temp_dir().canonicalize()?)?;
         let objects = LocalObjects { directory: chunk_directory.path().to_owned() };
         let mut follows_stock_snapshot;
@@ -115,7 +115,7 @@ impl RestoredDatabase {
         if source.record_format != "postgres" {
             return Ok(Some(start));
         }
-        let source = MetadataStore::open(source).await?;
+        let source = MetadataStore::open_read_only(source).await?;
         for consistent in source.list_consistent_positions().await? {
             match Self::find_record_end(&source, start.max(consistent)).await {
                 // The snapshot's checkpoint precedes the archive.
@@ -135,7 +135,9 @@ impl RestoredDatabase {
         if source.record_format != "postgres" {
             return Ok(position);
         }
-        match find_last_record_end(None, &MetadataStore::open(source).await?, position).await {
+        match find_last_record_end(None, &MetadataStore::open_read_only(source).await?, position)
+            .await
+        {
             // The archive starts at `position`.
             Err(ComputeError::Archive(ArchiveError::Expired { .. })) => Ok(position),
             result => result,

@@ -37,8 +37,8 @@ pub fn has_atomic_batches(config: &ClusterConfig) -> bool {
     config.record_format != "postgres"
 }
 
-/// Opens the archive once it holds `position`, which defaults to the end of the saved log. The
-/// position must not split an atomic batch.
+/// Opens the archive read-only once it holds `position`, which defaults to the end of the saved log.
+/// The position must not split an atomic batch.
 pub async fn open_archive_at(
     config: &ClusterConfig,
     position: Option<Position>,
@@ -55,7 +55,7 @@ async fn wait_until_archived(
     config: &ClusterConfig,
     position: Option<Position>,
 ) -> anyhow::Result<(Archive, Position)> {
-    let archive = Archive::open(config).await?;
+    let archive = Archive::open_read_only(config).await?;
     let archived = archive.find_last_segment_end().await?;
     if let Some(position) = position.filter(|position| *position <= archived) {
         return Ok((archive, position));

@@ -69,6 +69,8 @@ pub struct Backend {
     /// The root, if it is a directory.
     directory: Option<PathBuf>,
     pub retry_timeout: Duration,
+    /// Whether every write and deletion fails without a request.
+    pub is_read_only: bool,
     /// The body of the opened archive's `identity`. A write is repeated only while that is stored.
     pub identity_body: Option<Bytes>,
     pub read_counters: Arc<ReadCounters>,
@@ -104,6 +106,7 @@ impl Backend {
             store,
             directory,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            is_read_only: false,
             identity_body: None,
             read_counters,
         }
@@ -319,6 +322,7 @@ impl Backend {
         mode: PutMode,
         check: impl Fn() -> Check,
     ) -> Result<bool, ArchiveError> {
+        self.check_writable(path)?;
         if let Some(root) = self.directory.clone() {
             check().await?;
             let destination = root.join(path.as_ref());
@@ -352,6 +356,13 @@ impl Backend {
         }
     }
 
+    fn check_writable(&self, path: &Path) -> Result<(), ArchiveError> {
+        if self.is_read_only {
+            return Err(ArchiveError::ReadOnly { object: path.to_string() });
+        }
+        Ok(())
+    }
+
     /// Fails if the store has returned from an outage empty, or with another archive.
     async fn check_identity_body(&self, timeout: Duration) -> Result<(), ArchiveError> {
         let Some(body) = &self.identity_body else { return Ok(()) };
@@ -363,6 +374,7 @@ impl Backend {
 
     /// Deletes the object at `path` durably, if it exists.
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
+        self.check_writable(path)?;
         let delete = |timeout| wait_for_reply(timeout, self.store.delete(path));
         match self.retry_request(STALL_TIMEOUT, delete).await {
             Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {}

@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use surgepage_archive::{Archive, ArchiveError, restore_cluster};
+use surgepage_format::compute_checksum;
 use uuid::Uuid;
 
 use crate::fixture::{Fixture, assert_error};
@@ -67,32 +68,71 @@ async fn restore_omits_a_deleted_named_object() -> Result<()> {
     Ok(())
 }
 
+async fn accept_unverified_snapshots(fixture: &mut Fixture) -> Result<()> {
+    fixture.config.archive.as_mut().unwrap().accept_unverified_snapshots = true;
+    fixture.archive = Archive::open(&fixture.config).await?;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn restore_fails_with_a_part_of_the_object_index_and_needs_none() -> Result<()> {
-    let fixture = create_fixture(&["engine/a"]).await?;
+async fn restore_without_the_whole_object_index_fails_until_that_is_accepted() -> Result<()> {
+    let mut fixture = create_fixture(&["engine/a"]).await?;
     let [generation_path, head_path] = fixture.list_files("object-index").try_into().unwrap();
     fs::remove_file(generation_path)?;
     assert_error(restore_objects(&fixture).await, "object-index/0000000000000001 is missing");
-    // An archive of an earlier release has no index.
+    // An archive of 0.1.0 or 0.1.1 has no index.
     fs::remove_file(head_path)?;
+    assert_error(restore_objects(&fixture).await, "objects/engine/a is not in object-index/");
+    accept_unverified_snapshots(&mut fixture).await?;
     assert_eq!(restore_objects(&fixture).await?, ["engine/a"]);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a restore omits an unlisted object without an index entry")]
-async fn restore_copies_an_unlisted_object_of_an_earlier_release_or_fails() {
-    let fixture = create_fixture(&["a", "b"]).await.unwrap();
-    // An archive of an earlier release has no index.
-    fixture.list_files("object-index").iter().for_each(|path| fs::remove_file(path).unwrap());
+async fn restore_copies_an_unlisted_object_of_an_earlier_release_or_fails() -> Result<()> {
+    let fixture = create_fixture(&["a", "b"]).await?;
+    fixture.list_files("object-index").iter().try_for_each(fs::remove_file)?;
     // Without its file, the directory's listing is valid and omits the object.
-    fs::remove_file(&fixture.list_files("objects")[1]).unwrap();
-    if let Ok(names) = restore_objects(&fixture).await {
-        assert_eq!(names[0], "a");
-        assert_eq!(
-            names,
-            ["a", "b"],
-            "known issue: a restore omits an unlisted object without an index entry"
-        );
+    fs::remove_file(&fixture.list_files("objects")[1])?;
+    assert_error(restore_objects(&fixture).await, "accept_unverified_snapshots");
+    for name in ["a", "b"] {
+        fixture.archive.put_object(name, "contents".into()).await?;
     }
+    assert_eq!(restore_objects(&fixture).await?, ["a", "b"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn object_of_an_interrupted_write_stops_a_restore_only_in_an_old_archive() -> Result<()> {
+    let mut fixture = create_fixture(&["a", "b"]).await?;
+    let path = fixture.list_files("objects").remove(1);
+    let object = fs::read(&path)?;
+    fixture.archive.delete_object("b").await?;
+    fs::write(path, object)?;
+    assert_eq!(restore_objects(&fixture).await?, ["a", "b"]);
+
+    // The identity of an archive before 0.3.0 lacks `indexes_objects`.
+    let path = fixture.directory.path().join("archive/identity");
+    let mut object = fs::read(&path)?;
+    let mut identity: serde_json::Value = serde_json::from_slice(&object.split_off(32))?;
+    identity.as_object_mut().unwrap().remove("indexes_objects").unwrap();
+    object.extend(identity.to_string().bytes());
+    let checksum = compute_checksum(&object[16..]) ^ compute_checksum(b"identity");
+    object[12..16].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, object)?;
+    fs::remove_dir_all(fixture.directory.path().join("target"))?;
+    fixture.archive = Archive::open(&fixture.config).await?;
+    assert_error(restore_objects(&fixture).await, "objects/b is not in object-index/");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_only_archive_is_restored_and_refuses_every_change() -> Result<()> {
+    let mut fixture = create_fixture(&["a"]).await?;
+    fixture.archive = Archive::open_read_only(&fixture.config).await?;
+    assert_error(fixture.archive.put_object("b", "contents".into()).await, "read-only");
+    assert_error(fixture.archive.delete_object("a").await, "read-only");
+    assert_error(fixture.archive.delete_object("native/unindexed").await, "read-only");
+    assert_eq!(restore_objects(&fixture).await?, ["a"]);
+    Ok(())
 }

@@ -10,7 +10,7 @@ use surgepage_protocol::shard::ShardSet;
 use super::TransferError;
 
 /// Reconstructs `positions` of `shards` from `archive`. Without one, it reads the whole log, so the
-/// database must have started empty.
+/// database must have started empty. The result can depend on unverified snapshots.
 pub(super) async fn reconstruct_shards(
     archive: Option<Archive>,
     client: &Client,
@@ -19,6 +19,7 @@ pub(super) async fn reconstruct_shards(
     options: ReconstructOptions,
 ) -> Result<Reconstruction, TransferError> {
     if let Some(archive) = archive {
+        let archive = archive.with_unverified_snapshots();
         return Ok(archive.reconstruct_history(shards, positions, options).await?);
     }
     let (config, end) = (client.get_config(), *positions.end());

@@ -153,7 +153,10 @@ impl Snapshotter {
             return Ok(());
         }
         let status = self.worker.get_status().await;
-        if status.is_serving && status.stored_page_count > 0 {
+        // A worker without pages can have an unverified snapshot too, unless the log is empty.
+        let may_have_snapshot =
+            status.stored_page_count > 0 || status.received > self.server.config.start_position;
+        if status.is_serving && may_have_snapshot {
             let archive = open_archive(&self.server).await?;
             let unverified_shards = archive.list_unverified_shards(&shards).await?;
             self.write_snapshots(&archive, map, unverified_shards).await?;

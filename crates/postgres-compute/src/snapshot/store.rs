@@ -84,6 +84,18 @@ pub struct MetadataStore {
 
 impl MetadataStore {
     pub async fn open(config: &ClusterConfig) -> Result<Self> {
+        Self::open_with(config, Archive::open(config)).await
+    }
+
+    /// Like [`Self::open`], but the store changes nothing, and so repairs no damaged copy.
+    pub async fn open_read_only(config: &ClusterConfig) -> Result<Self> {
+        Self::open_with(config, Archive::open_read_only(config)).await
+    }
+
+    async fn open_with(
+        config: &ClusterConfig,
+        archive: impl Future<Output = Result<Archive, ArchiveError>>,
+    ) -> Result<Self> {
         if config.record_format != "postgres" {
             refuse!(
                 "the cluster's record_format is {:?}: create a PostgreSQL cluster with `surgepage \
@@ -91,7 +103,7 @@ impl MetadataStore {
                 config.record_format
             );
         }
-        let archive = Archive::open(config).await?;
+        let archive = archive.await?;
         Ok(Self {
             archive: Arc::new(archive.into()),
             log_start: config.start_position,

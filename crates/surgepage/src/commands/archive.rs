@@ -72,7 +72,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     let config = &common.client.cluster.load_config()?;
     match action {
         Action::Range(_) => {
-            let archive = Archive::open(config).await?;
+            let archive = Archive::open_read_only(config).await?;
             let mut range = if has_atomic_batches(config) {
                 archive.find_restorable_batches().await?
             } else {
@@ -86,7 +86,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             common.output.print(&range, format_range)
         }
         Action::Position { time, .. } => {
-            let archive = Archive::open(config).await?;
+            let archive = Archive::open_read_only(config).await?;
             let position = archive.find_position_at(time.into()).await?;
             let position =
                 position.with_context(|| format!("the archive holds no log from before {time}"))?;

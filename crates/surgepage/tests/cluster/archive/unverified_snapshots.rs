@@ -1,9 +1,10 @@
-//! Snapshots of earlier releases, which may lack pages.
+//! Snapshots of 0.1.0 and 0.1.1, which may lack pages.
 
 use std::path::PathBuf;
 
 use surgepage_archive::SnapshotWriter;
 use surgepage_format::compute_checksum;
+use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::shard::ShardId;
 
 use super::*;
@@ -89,9 +90,8 @@ async fn migrated_store_is_not_refused_for_pages_that_an_unverified_snapshot_lac
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an unverified snapshot is a shard's only source")]
 async fn export_refuses_an_incomplete_snapshot_without_the_log_before_it() {
-    let (cluster, history) = start_with_incomplete_snapshot().await;
+    let (mut cluster, history) = start_with_incomplete_snapshot().await;
     cluster.kill_all();
     let export_pages = |name| {
         let (output, position) = (cluster.directory.path().join(name), history.end.to_string());
@@ -109,8 +109,47 @@ async fn export_refuses_an_incomplete_snapshot_without_the_log_before_it() {
 
     fs::remove_file(list_objects(&cluster, "log/000000000").into_iter().min().unwrap()).unwrap();
     let (result, file_count) = export_pages("incomplete");
-    assert!(
-        result.exit_code != Some(0) || file_count == expected_file_count,
-        "known issue: an unverified snapshot is a shard's only source"
-    );
+    result.expect_error(1, "set accept_unverified_snapshots = true");
+    assert_eq!(file_count, 0);
+
+    let (target, position) = (cluster.directory.path().join("restored"), history.end.to_string());
+    let arguments = ["restore", "--position", &position, "--dir", target.to_str().unwrap()];
+    cluster.run_command(&arguments).expect_error(1, "set accept_unverified_snapshots = true");
+    accept_unverified_snapshots(&mut cluster);
+    cluster.run_command(&arguments).expect_success();
+}
+
+#[tokio::test]
+async fn rebuild_from_an_unverified_snapshot_waits_until_it_is_accepted() {
+    let (mut cluster, history) = start_with_incomplete_snapshot().await;
+    let client = cluster.connect();
+    wait_until("the horizon passes the snapshot", async || {
+        let status = client.call_leader(&GetReplicaStatus {}).await.ok()?;
+        (status.horizon >= history.end).then_some(())
+    })
+    .await;
+    cluster.wipe(PAGE_SERVERS[0]).unwrap();
+    // The server may have taken the snapshot again.
+    for path in list_objects(&cluster, "manifests") {
+        if String::from_utf8_lossy(&fs::read(&path).unwrap()).contains("is_verified") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    fs::remove_file(list_objects(&cluster, "log/000000000").into_iter().min().unwrap()).unwrap();
+    cluster.start(PAGE_SERVERS[0]).unwrap();
+    wait_until("status names the option", async || {
+        let output = cluster.run_command(&["status"]);
+        output.stdout.contains("set accept_unverified_snapshots = true").then_some(())
+    })
+    .await;
+    cluster.kill(PAGE_SERVERS[0]);
+    accept_unverified_snapshots(&mut cluster);
+    cluster.start_and_wait().await;
+}
+
+fn accept_unverified_snapshots(cluster: &mut TestCluster) {
+    let result = cluster.update_config(|config| {
+        config.archive.as_mut().unwrap().accept_unverified_snapshots = true;
+    });
+    result.unwrap();
 }

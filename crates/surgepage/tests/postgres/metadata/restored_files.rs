@@ -94,3 +94,20 @@ fn upload_to_new_archive(
     database.runtime.block_on(restored.context("the source is PostgreSQL")?.upload(&target))?;
     Ok(database.runtime.block_on(archive.list_objects("postgres"))?)
 }
+
+#[test]
+fn restore_leaves_a_damaged_copy_in_its_source_unchanged() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let source = database.cluster.get_config();
+    let names = database.runtime.block_on(async {
+        Archive::open_read_only(source).await?.list_objects("postgres").await
+    })?;
+    let name = names.iter().find(|name| name.contains("/snapshots/")).context("no snapshot")?;
+    let root = source.archive.as_ref().unwrap().url.trim_start_matches("file://");
+    let path = format!("{root}/objects/{name}");
+    fs::write(&path, "damaged")?;
+    let restored = RestoredDatabase::prepare(source, source.start_position);
+    upload_to_new_archive(&database, database.runtime.block_on(restored)?, source.start_position)?;
+    assert!(fs::read(&path)? == b"damaged", "the restore has written {name}");
+    Ok(())
+}
