@@ -30,7 +30,7 @@ use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
 use surgepage_protocol::message::Append;
-use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
+use surgepage_protocol::{NodeId, ProtocolVersion, ReplicaId, ServiceError};
 use surgepage_transport::{
     BacklogLimit, Connection, FrameSender, IncomingConnection, Listener, NodeAuthorizer,
     TransportError, fault,
@@ -76,6 +76,14 @@ async fn serve_connection(
     backlog_limit: Arc<BacklogLimit>,
     reader_limits: Arc<ReaderLimits>,
 ) -> TransportError {
+    let cluster_version = subscriptions.handle.inspect_replica(Replica::get_cluster_version);
+    let node_version_check = incoming.version.check_node("the connecting node", cluster_version);
+    // Clients state version 1 too, so such a node is refused at its first message as a node.
+    if incoming.version == ProtocolVersion::V0_2
+        && let Err(error) = node_version_check
+    {
+        return incoming.refuse_handshake(error);
+    }
     let mut subscriber = SubscriptionSession::default();
     subscriber.backlog_limit = (!incoming.is_from_node()).then(|| backlog_limit.clone());
     let mut connection = match incoming.finish_handshake().await {
@@ -86,6 +94,7 @@ async fn serve_connection(
     let mut session = Session {
         sender,
         authorizer: connection.reader.create_node_authorizer(),
+        node_version_check,
         reader_limits,
         subscriptions,
         subscriber,
@@ -175,6 +184,8 @@ enum Forwarding {
 struct Session {
     sender: FrameSender,
     authorizer: NodeAuthorizer,
+    /// Whether the peer's version allows it to act as a node.
+    node_version_check: Result<(), ServiceError>,
     reader_limits: Arc<ReaderLimits>,
     subscriptions: Subscriptions,
     subscriber: SubscriptionSession,
@@ -195,6 +206,7 @@ impl Session {
                 self.submit_request(frame.request_id, request, None)
             }
             FrameKind::Replication => {
+                self.node_version_check.clone()?;
                 let message = Message::decode(frame.body)?;
                 self.authorizer.authorize_node(NodeId::LogReplica(message.sender))?;
                 self.handle_message(frame.request_id, message)
@@ -204,6 +216,7 @@ impl Session {
                 match parse_leader_request(&call)? {
                     Some(request) => {
                         if let Request::ReportProgress(report) = &request {
+                            self.node_version_check.clone()?;
                             self.authorizer
                                 .authorize_node(NodeId::PageServer(report.worker.server))?;
                         }
@@ -366,11 +379,7 @@ impl Session {
                     Ok(())
                 })
             }),
-            method => {
-                return Err(ServiceError::invalid(format!(
-                    "a log replica has no method {method:?}"
-                )));
-            }
+            method => return Err(ServiceError::unknown_method(method)),
         }
         Ok(())
     }

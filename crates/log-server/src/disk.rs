@@ -23,10 +23,9 @@ use surgepage_transport::fault::get_disk_delay;
 use crate::LogServerError;
 use crate::archive::measure_mirror;
 
-/// The version in `identity.toml`. Releases that know only version 1 take what they cannot decode
-/// for a torn write, and state no disk proof, so they must refuse the directory.
-const DIRECTORY_VERSION: u32 = 2;
-const FIRST_DIRECTORY_VERSION: u32 = 1;
+/// The version in `identity.toml`. Releases before 0.3.0 take an entry that they cannot decode for
+/// a torn write, and ignore `cluster_version`, so they must refuse the directory.
+const DIRECTORY_VERSION: u32 = 3;
 
 const SEGMENT_SUFFIX: &str = ".segment";
 
@@ -90,7 +89,7 @@ impl FileDisk {
         })
     }
 
-    /// Makes earlier releases refuse the directory. Call it before the first write.
+    /// Makes releases before 0.3.0 refuse the directory. Call it before the first write.
     pub fn raise_version(&self) -> Result<(), LogServerError> {
         let identity = self.directory.read_identity()?;
         if identity.format_version < DIRECTORY_VERSION {
@@ -144,7 +143,7 @@ fn describe_directory(
     // Opening the directory reports any error of this read.
     let format_version =
         match DataDirectory::open_existing(path).and_then(|directory| directory.read_identity()) {
-            Ok(Identity { format_version: FIRST_DIRECTORY_VERSION, .. }) => FIRST_DIRECTORY_VERSION,
+            Ok(Identity { format_version: version @ 1..DIRECTORY_VERSION, .. }) => version,
             _ => DIRECTORY_VERSION,
         };
     Ok((path, Identity { format_version, cluster_id: config.cluster_id, node }))

@@ -66,6 +66,7 @@ pub(crate) fn build_log_view(handle: &LogHandle) -> LogView {
         epoch: if is_fenced { ANY_EPOCH } else { find_end_epoch(replica) },
         is_proven: replica.check_proven().is_ok(),
         shard_map_version: replica.get_log().get_state().get_shard_map().get_id().version,
+        cluster_version: replica.get_cluster_version(),
         has_read_caps: replica.get_log().get_state().has_read_caps(),
         moved_replicas,
     })

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::MutexGuard;
 use std::time::Duration;
 
-use surgepage_log::{HEALTH_PROBE_INTERVAL, LinkSample};
+use surgepage_log::{HEALTH_PROBE_INTERVAL, LinkSample, Replica};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::leader_health::{GetLeaderHealth, SegmentCounts};
@@ -91,8 +91,12 @@ async fn maintain_link(handle: LogHandle, peer: ReplicaId) {
 
 async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportError> {
     let mut connection = connect_to_peer(handle, peer).await?;
+    let version = connection.get_protocol_version();
+    let cluster_version = handle.inspect_replica(Replica::get_cluster_version);
+    version.check_node(NodeId::LogReplica(peer), cluster_version)?;
     let incarnation = probe_incarnation(&mut connection).await?;
     handle.step_replica(|driver| {
+        driver.replica.peer_processes.set_version(peer, version);
         driver.replica.peer_processes.set_incarnation(peer, incarnation);
         driver.peer_senders.insert(peer, connection.sender.clone())
     });

@@ -16,7 +16,7 @@ use surgepage_protocol::control::clients::{ClientLimit, list_limit_names};
 use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{DecodeError, LeaseId, ReplicaId, WriterId};
+use surgepage_protocol::{DecodeError, LeaseId, ProtocolVersion, ReplicaId, WriterId};
 
 use crate::shard_map::{COMPACT_MARKER, EncodedShardMap};
 use crate::{DiskProof, MAX_SESSIONS};
@@ -25,6 +25,7 @@ use crate::{DiskProof, MAX_SESSIONS};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Annotation {
+    ClusterVersion(ProtocolVersion),
     Applied(Position),
     StartedEmpty,
     Writer(WriterId, Holder),
@@ -43,6 +44,8 @@ pub(crate) enum Annotation {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Annotations {
+    /// The version that every log replica and page server has. It never falls.
+    pub cluster_version: ProtocolVersion,
     /// Some copy of every shard has applied the log up to here.
     pub applied: Position,
     /// Whether the log began under `no_archive` and without `is_imported`.
@@ -111,6 +114,7 @@ impl BatchChecksums {
 impl Annotations {
     pub fn apply_annotation(&mut self, annotation: Annotation) {
         match annotation {
+            Annotation::ClusterVersion(version) => self.cluster_version = version,
             Annotation::Applied(position) => self.applied = position,
             Annotation::StartedEmpty => self.has_started_empty = true,
             Annotation::Writer(writer, holder) => _ = self.writers.insert(writer, holder),

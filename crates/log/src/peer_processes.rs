@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::{ProtocolVersion, ReplicaId};
 
 /// A restarted peer is rejected only until it has been probed, which takes less than this.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,6 +24,7 @@ enum Rejection {
 #[derive(Debug, Default)]
 pub struct PeerProcesses {
     incarnations: BTreeMap<ReplicaId, Option<u64>>,
+    versions: BTreeMap<ReplicaId, ProtocolVersion>,
     /// The times of the first and the latest message of each peer's latest run of rejections.
     rejections: BTreeMap<(ReplicaId, Rejection), RangeInclusive<Duration>>,
 }
@@ -34,6 +35,15 @@ impl PeerProcesses {
         if self.incarnations.insert(peer, incarnation) != Some(incarnation) {
             self.rejections.retain(|(id, _), _| *id != peer);
         }
+    }
+
+    /// Takes the `version` of the latest handshake with the process at the address of `peer`.
+    pub fn set_version(&mut self, peer: ReplicaId, version: ProtocolVersion) {
+        self.versions.insert(peer, version);
+    }
+
+    pub(crate) fn find_version(&self, peer: ReplicaId) -> Option<ProtocolVersion> {
+        self.versions.get(&peer).copied()
     }
 
     /// Returns whether no other process than `incarnation` is known at the address of `peer`.

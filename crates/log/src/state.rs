@@ -16,7 +16,7 @@ use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{LeaseId, ServiceError, WriterId};
+use surgepage_protocol::{LeaseId, ProtocolVersion, ServiceError, WriterId};
 
 use crate::annotations::{Annotation, Annotations, BatchChecksums, JsonState};
 use crate::entry::{Batch, Command, ControlCommand, Entry, Lease};
@@ -82,6 +82,11 @@ impl LogState {
     /// Returns the epochs and the leaders of the log.
     pub fn get_lineage(&self) -> &Lineage {
         &self.lineage
+    }
+
+    /// Returns the version that every log replica and page server has.
+    pub fn get_cluster_version(&self) -> ProtocolVersion {
+        self.get_annotations().cluster_version
     }
 
     /// Returns the shard map.

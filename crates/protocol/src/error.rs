@@ -62,6 +62,9 @@ pub enum ServiceError {
     /// The request is malformed or past a limit.
     #[error("invalid request: {reason}")]
     Invalid { reason: String },
+    /// The receiver has no such control method.
+    #[error("the receiver has no method {method:?}")]
+    UnknownMethod { method: String },
     /// The connection's credential does not allow the request.
     #[error("permission denied: {reason}")]
     PermissionDenied { reason: String },
@@ -71,6 +74,11 @@ impl ServiceError {
     /// Creates a [`Self::Invalid`].
     pub fn invalid(reason: impl ToString) -> Self {
         Self::Invalid { reason: reason.to_string() }
+    }
+
+    /// Creates a [`Self::UnknownMethod`] with the first 100 characters of `method`.
+    pub fn unknown_method(method: &str) -> Self {
+        Self::UnknownMethod { method: format!("{method:.100}") }
     }
 
     /// Creates a [`Self::Unavailable`].

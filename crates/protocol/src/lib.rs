@@ -19,6 +19,8 @@ pub mod page_listing;
 pub mod planted_bug;
 pub mod records;
 pub mod shard;
+mod version;
 
 pub use error::{DecodeError, ServiceError};
 pub use ids::{LeaseId, NodeId, ReplicaId, ServerId, WorkerId, WriterId};
+pub use version::ProtocolVersion;

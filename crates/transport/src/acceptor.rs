@@ -9,7 +9,7 @@ use surgepage_config::{ClusterConfig, FixedSettings};
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::control::{Role, encode_control_reply};
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
-use surgepage_protocol::{NodeId, ServiceError};
+use surgepage_protocol::{NodeId, ProtocolVersion, ServiceError};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use uuid::Uuid;
@@ -19,7 +19,7 @@ use crate::credential::PeerCredential;
 use crate::descriptors::check_descriptor;
 use crate::peers::{PeerSlot, PeerTable};
 use crate::preamble::{
-    HANDSHAKE_TIMEOUT, MAGIC, PREAMBLE_BYTES, PROTOCOL_VERSION, Preamble, decode_preamble,
+    HANDSHAKE_TIMEOUT, HandshakeReply, MAGIC, PREAMBLE_BYTES, Preamble, decode_preamble,
 };
 use crate::stream::{Stream, configure_socket};
 use crate::tls::{TlsContext, find_role};
@@ -64,15 +64,11 @@ impl Acceptor {
             Ok((preamble, self.peers.admit_peer(host, rights)?))
         });
         match admission {
-            Ok((Preamble { endpoint, peer_kind, requests_settings, .. }, slot)) => {
-                let settings = requests_settings.then(|| self.settings.clone());
-                Ok(IncomingConnection { endpoint, peer_kind, settings, stream, slot })
+            Ok((Preamble { endpoint, peer_kind, version, .. }, slot)) => {
+                let settings = self.settings.clone();
+                Ok(IncomingConnection { endpoint, version, peer_kind, settings, stream, slot })
             }
-            Err(error) => {
-                let Connection { sender, .. } = Connection::new(stream, None, PeerKind::Clients);
-                sender.send(|output| encode_error(output, 0, WHOLE_REQUEST, &error));
-                Err(error.into())
-            }
+            Err(error) => Err(send_refusal(stream, error)),
         }
     }
 
@@ -119,13 +115,20 @@ impl Acceptor {
     }
 }
 
+fn send_refusal(stream: Stream, error: ServiceError) -> TransportError {
+    let Connection { sender, .. } = Connection::new(stream, None, PeerKind::Clients);
+    sender.send(|output| encode_error(output, 0, WHOLE_REQUEST, &error));
+    error.into()
+}
+
 /// An admitted connection. It can move to the runtime that serves its endpoint.
 pub struct IncomingConnection {
     /// The endpoint that the peer asked for.
     pub endpoint: Endpoint,
+    /// The newest protocol version that both ends speak.
+    pub version: ProtocolVersion,
     peer_kind: PeerKind,
-    /// Present if the peer has asked for them.
-    settings: Option<Arc<FixedSettings>>,
+    settings: Arc<FixedSettings>,
     stream: Stream,
     slot: PeerSlot,
 }
@@ -133,18 +136,22 @@ pub struct IncomingConnection {
 impl IncomingConnection {
     /// Returns whether the peer is a node, by its certificate or else by its preamble.
     pub fn is_from_node(&self) -> bool {
-        let claims_to_be_node = self.peer_kind != PeerKind::Clients || self.settings.is_some();
+        let claims_to_be_node = self.peer_kind != PeerKind::Clients;
         self.slot.rights.map_or(claims_to_be_node, |rights| rights.role == Role::Node)
+    }
+
+    /// Answers the handshake with `error`, and returns it.
+    pub fn refuse_handshake(self, error: ServiceError) -> TransportError {
+        send_refusal(self.stream, error)
     }
 
     /// Completes the handshake on the current runtime.
     pub async fn finish_handshake(mut self) -> Result<Connection, TransportError> {
         self.stream.move_to_current_runtime()?;
-        let connection = Connection::new(self.stream, Some(self.slot), self.peer_kind);
-        connection.sender.send(|output| match self.settings.as_deref() {
-            Some(settings) => encode_control_reply(output, 0, &Ok(settings)),
-            None => encode_control_reply(output, 0, &Ok(PROTOCOL_VERSION)),
-        });
+        let mut connection = Connection::new(self.stream, Some(self.slot), self.peer_kind);
+        connection.reader.protocol_version = self.version;
+        let reply = HandshakeReply::new(self.version, &self.settings);
+        connection.sender.send(|output| encode_control_reply(output, 0, &Ok(reply)));
         Ok(connection)
     }
 }

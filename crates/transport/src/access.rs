@@ -83,7 +83,7 @@ pub(crate) fn authorize_frame(rights: Rights, frame: &Frame) -> Result<(), Servi
                     require_replica(rights, &method)
                 }
                 Some(access) => require_role(role, access.1, method),
-                None => Err(ServiceError::invalid(format!("method {method:.100?} is unknown"))),
+                None => Err(ServiceError::unknown_method(&method)),
             }
         }
         kind => require_role(role, Role::Node, format_args!("a {kind:?} frame")),

@@ -7,7 +7,7 @@ use socket2::SockRef;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, FrameKind};
-use surgepage_protocol::{DecodeError, ServiceError};
+use surgepage_protocol::{DecodeError, ProtocolVersion, ServiceError};
 
 use crate::backlog::{BacklogLimit, BacklogShare};
 use crate::error::TransportError;
@@ -38,6 +38,11 @@ impl Connection {
         let slot = slot.map(Arc::new);
         let sender = FrameSender::spawn(write_half, slot.clone(), credential.clone(), peer_kind);
         Self { reader: FrameReader::new(read_half, slot, credential, sender.queue.clone()), sender }
+    }
+
+    /// Returns the newest protocol version that both ends speak.
+    pub fn get_protocol_version(&self) -> ProtocolVersion {
+        self.reader.protocol_version
     }
 
     /// Counts the connection's buffers towards `limit`, which may close it.

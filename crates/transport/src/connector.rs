@@ -6,19 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use serde::Deserialize;
 use socket2::SockRef;
 use surgepage_config::{ClusterConfig, FixedSettings};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::node::PeerKind;
+use surgepage_protocol::{ProtocolVersion, ServiceError};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use uuid::Uuid;
 
 use crate::credential::PeerCredential;
-use crate::preamble::{
-    HANDSHAKE_TIMEOUT, NODE_PROTOCOL_VERSION, PROTOCOL_VERSION, encode_preamble,
-};
+use crate::preamble::{HANDSHAKE_TIMEOUT, HandshakeReply, encode_preamble};
 use crate::stream::{Stream, configure_socket, create_socket};
 use crate::tls::{TlsContext, build_server_name, classify_handshake_error};
 use crate::tls_session::TlsSession;
@@ -38,13 +35,6 @@ const MISMATCH_PREFIX: &str = "a fixed setting differs";
 /// Returns whether `error` is a node's refusal to use a peer with other fixed settings.
 pub fn is_settings_mismatch(error: &ServiceError) -> bool {
     matches!(error, ServiceError::Invalid { reason } if reason.starts_with(MISMATCH_PREFIX))
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum HandshakeReply {
-    Version(#[expect(dead_code, reason = "only version 1 replies with a number")] u16),
-    Settings(FixedSettings),
 }
 
 /// Opens connections to the nodes of one cluster.
@@ -77,12 +67,12 @@ impl Connector {
             };
             let stream = self.open_stream(address, endpoint).await?;
             let mut connection = Connection::new(stream, None, peer_kind);
-            let version =
-                if self.settings.is_some() { NODE_PROTOCOL_VERSION } else { PROTOCOL_VERSION };
-            connection
-                .sender
-                .send(|output| encode_preamble(output, self.cluster_id, endpoint, version));
-            self.check_settings(endpoint, parse_reply(&connection.reader.read_frame().await?)?)?;
+            connection.sender.send(|output| encode_preamble(output, self.cluster_id, endpoint));
+            let reply: HandshakeReply = parse_reply(&connection.reader.read_frame().await?)?;
+            let (version, peer_settings) = reply.into_parts();
+            version.check_node(endpoint.get_node(), ProtocolVersion::PREVIOUS)?;
+            self.check_settings(endpoint, peer_settings)?;
+            connection.reader.protocol_version = version;
             Ok(connection)
         });
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?;
@@ -92,9 +82,9 @@ impl Connector {
     fn check_settings(
         &self,
         endpoint: Endpoint,
-        reply: HandshakeReply,
+        peer_settings: Option<FixedSettings>,
     ) -> Result<(), ServiceError> {
-        if let (Some(settings), HandshakeReply::Settings(peer_settings)) = (&self.settings, reply)
+        if let Some((settings, peer_settings)) = self.settings.as_ref().zip(peer_settings)
             && let Some([own_setting, peer_setting]) = settings.find_difference(&peer_settings)
         {
             return Err(ServiceError::invalid(format!(

@@ -2,24 +2,23 @@
 //!
 //! The client sends a 36-byte preamble: the magic, the oldest and newest protocol versions that it
 //! speaks (`u16` each), the endpoint (`u16` kind, `u16` worker index, `u32` node id) and the
-//! cluster id. The node answers with a control reply that holds the version, or with an error.
-//! In [`NODE_PROTOCOL_VERSION`], the reply holds the node's fixed settings instead.
+//! cluster id. The node answers with a [`HandshakeReply`], or with an error.
 //! The highest bit of the newest version is [`RESERVE_FLAG`], and the next two are a [`PeerKind`].
 
 use std::fmt;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+use surgepage_config::FixedSettings;
 use surgepage_protocol::control::node::PeerKind;
-use surgepage_protocol::{NodeId, ReplicaId, ServerId, WorkerId};
+use surgepage_protocol::{NodeId, ProtocolVersion, ReplicaId, ServerId, WorkerId};
 use uuid::Uuid;
 
 use crate::descriptors::is_reserve_requested;
 use crate::fault::get_own_kind;
 
 pub(crate) const MAGIC: &[u8; 8] = b"SURGEPAG";
-pub(crate) const PROTOCOL_VERSION: u16 = 1;
-pub(crate) const NODE_PROTOCOL_VERSION: u16 = 2;
 pub(crate) const PREAMBLE_BYTES: usize = 36;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -60,12 +59,34 @@ impl Endpoint {
     }
 }
 
-pub(crate) fn encode_preamble(
-    output: &mut impl BufMut,
-    cluster_id: Uuid,
-    endpoint: Endpoint,
-    newest_version: u16,
-) {
+/// The body of a node's reply, in the newest version that both ends speak.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum HandshakeReply {
+    Versioned { protocol_version: ProtocolVersion, settings: FixedSettings },
+    Version2(FixedSettings),
+    Version1(ProtocolVersion),
+}
+
+impl HandshakeReply {
+    pub fn new(protocol_version: ProtocolVersion, settings: &FixedSettings) -> Self {
+        match protocol_version {
+            ProtocolVersion::V0_1 => Self::Version1(protocol_version),
+            ProtocolVersion::V0_2 => Self::Version2(settings.clone()),
+            _ => Self::Versioned { protocol_version, settings: settings.clone() },
+        }
+    }
+
+    pub fn into_parts(self) -> (ProtocolVersion, Option<FixedSettings>) {
+        match self {
+            Self::Versioned { protocol_version, settings } => (protocol_version, Some(settings)),
+            Self::Version2(settings) => (ProtocolVersion::V0_2, Some(settings)),
+            Self::Version1(_) => (ProtocolVersion::V0_1, None),
+        }
+    }
+}
+
+pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoint: Endpoint) {
     let (kind, worker_index, node_id) = match endpoint {
         Endpoint::LogReplica(replica) => (1, 0, replica.0),
         Endpoint::Worker(worker) => (2, worker.index, worker.server.0),
@@ -74,7 +95,8 @@ pub(crate) fn encode_preamble(
     output.put_slice(MAGIC);
     let reserve_flag = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
     let flags = reserve_flag | (get_own_kind() as u16) << PEER_KIND_SHIFT;
-    for field in [PROTOCOL_VERSION, newest_version | flags, kind, worker_index] {
+    // Release 0.2.0 refuses a range without version 1.
+    for field in [ProtocolVersion::V0_1.0, ProtocolVersion::CURRENT.0 | flags, kind, worker_index] {
         output.put_u16_le(field);
     }
     output.put_u32_le(node_id);
@@ -84,7 +106,8 @@ pub(crate) fn encode_preamble(
 pub(crate) struct Preamble {
     pub cluster_id: Uuid,
     pub endpoint: Endpoint,
-    pub requests_settings: bool,
+    /// The newest version that both ends speak.
+    pub version: ProtocolVersion,
     pub requests_reserve: bool,
     pub peer_kind: PeerKind,
 }
@@ -96,9 +119,11 @@ pub(crate) fn decode_preamble(preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preambl
         .ok_or("the connection does not begin with the magic SURGEPAG")?;
     let (oldest_version, flagged_version) = (fields.get_u16_le(), fields.get_u16_le());
     let versions = oldest_version..=flagged_version % (1 << PEER_KIND_SHIFT);
-    if !versions.contains(&PROTOCOL_VERSION) {
+    let own_versions = ProtocolVersion::V0_1.0..=ProtocolVersion::CURRENT.0;
+    let version = *versions.end().min(own_versions.end());
+    if !versions.contains(&version) || !own_versions.contains(&version) {
         return Err(format!(
-            "the peer speaks protocol versions {versions:?}, but this node speaks {PROTOCOL_VERSION}"
+            "the peer speaks protocol versions {versions:?}, but this node speaks {own_versions:?}"
         ));
     }
     let endpoint = match (fields.get_u16_le(), fields.get_u16_le(), fields.get_u32_le()) {
@@ -116,7 +141,7 @@ pub(crate) fn decode_preamble(preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preambl
     Ok(Preamble {
         cluster_id,
         endpoint,
-        requests_settings: versions.contains(&NODE_PROTOCOL_VERSION),
+        version: ProtocolVersion(version),
         requests_reserve: flagged_version & RESERVE_FLAG != 0,
         peer_kind,
     })

@@ -4,10 +4,10 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 
-use surgepage_protocol::DecodeError;
 use surgepage_protocol::control::Role;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::frame::{Frame, MAX_BODY_BYTES, WHOLE_REQUEST, encode_error};
+use surgepage_protocol::{DecodeError, ProtocolVersion};
 use tokio::net::tcp::OwnedReadHalf;
 
 use crate::access::{NodeAuthorizer, Rights, authorize_frame, get_max_body_bytes};
@@ -23,6 +23,7 @@ const MAX_QUEUED_REFUSAL_BYTES: usize = 512 << 10;
 /// Reads frames from a connection.
 pub struct FrameReader {
     pub(crate) stream: OwnedReadHalf,
+    pub(crate) protocol_version: ProtocolVersion,
     peer_kind: PeerKind,
     /// On the accepting side of TLS, the peer's rights.
     rights: Option<Rights>,
@@ -50,6 +51,7 @@ impl FrameReader {
         buffer.set_max_body_bytes(max_body_bytes);
         Self {
             stream,
+            protocol_version: ProtocolVersion::CURRENT,
             peer_kind: queue.peer_kind,
             rights,
             credential,

@@ -93,10 +93,7 @@ impl RelaySession<'_> {
                 self.sender
                     .send(|output| EnableMultiplexing::encode_reply(output, request_id, &Ok(())));
             }
-            method => {
-                let reason = format!("a relay has no method {method:.100?}");
-                return Err(ServiceError::Invalid { reason }.into());
-            }
+            method => return Err(ServiceError::unknown_method(method).into()),
         }
         Ok(())
     }

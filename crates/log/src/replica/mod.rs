@@ -15,7 +15,7 @@ use surgepage_protocol::control::problem::{Impact, Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
 
 pub(crate) use self::relocation::find_configured_address;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
@@ -112,6 +112,9 @@ impl Replica {
         self.handover.add_tick(now, leader_term, commit.index, durable_index);
         let service = self.service.as_mut()?;
         service.handle_tick(&self.saved_history, &mut self.consensus);
+        if self.consensus.get_leader() == Some(self.consensus.id) {
+            service.raise_cluster_version(self.consensus.id, &self.peer_processes);
+        }
         if self.config.archive.is_some() {
             // During a rolling change to or from `no_archive`, a follower checks no archive itself.
             self.consensus.trim_position = self.consensus.trim_position.min(self.archived);
@@ -126,6 +129,11 @@ impl Replica {
     /// Returns the epoch of the committed log, which must accompany each of [`Output::messages`].
     pub fn get_epoch(&self) -> u64 {
         self.get_log().get_state().get_lineage().get_epoch()
+    }
+
+    /// Returns the committed version that every log replica and page server has.
+    pub fn get_cluster_version(&self) -> ProtocolVersion {
+        self.get_log().get_state().get_cluster_version()
     }
 
     /// Returns whether a message from a replica in `peer_epoch` may be handled.
@@ -422,6 +430,7 @@ impl Replica {
             self.service.as_ref().map(LeaderService::get_pushback).unwrap_or_default();
         ReplicaStatus {
             id: self.consensus.id,
+            cluster_version: self.get_cluster_version(),
             leader: self.consensus.get_leader(),
             is_recovering: vote.trust != DiskTrust::Proven,
             disk_trust: vote.trust,
@@ -456,7 +465,10 @@ impl Replica {
 
     /// Returns the cluster's current warnings, if this replica is the leader.
     pub fn list_warnings(&self) -> Vec<Warning> {
-        self.service.iter().flat_map(|service| service.list_warnings(&self.consensus)).collect()
+        let Some(service) = &self.service else { return Vec::new() };
+        let mut warnings = service.list_warnings(&self.consensus);
+        warnings.extend(service.find_upgrade_warning(self.consensus.id, &self.peer_processes));
+        warnings
     }
 
     fn list_problems(&self) -> Vec<Problem> {

@@ -3,6 +3,7 @@
 mod admission;
 mod change_versions;
 mod clients;
+mod cluster_version;
 mod commit_latency;
 mod full_log;
 mod group_commit;
@@ -123,6 +124,9 @@ fn propose_term_start(
         let is_offer_newer = offered_map.version > map.get_id().version;
         let map = if is_offer_newer { offered_map.clone() } else { map.decode_logged_map() };
         let version = map.version + 1;
+        if version == 1 {
+            proposer.propose_control(cluster_version::RAISE_COMMAND);
+        }
         if version == 1 && config.no_archive && config.is_imported.is_none() {
             proposer.propose_control(ControlCommand::Annotate(Annotation::StartedEmpty));
         }
@@ -547,6 +551,7 @@ impl LeaderService {
         let saved = saved.max(report.received);
         let mut reply = self.admission.limiter.handle_report(now, saved, &report);
         reply.overrides = consensus.log.get_state().get_overrides();
+        reply.cluster_version = consensus.log.get_state().get_cluster_version();
         (reply.horizon, reply.epoch) = (consensus.log.get_state().horizon, self.epoch);
         if self.reports.add_report(now, report) {
             // Leases must end before the shortage grows into pushback.

@@ -1,6 +1,7 @@
 //! Tests of a single replica's leader, whose writes complete at once.
 
 mod clients;
+mod cluster_version;
 mod oversized_batches;
 mod sessions;
 

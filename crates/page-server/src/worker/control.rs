@@ -82,7 +82,7 @@ pub(super) async fn answer_control_request(
             responder.respond(async |request| inject_fault(&server.config, request)).await
         }
         method => {
-            let error = ServiceError::invalid(format!("a page server has no method {method:?}"));
+            let error = ServiceError::unknown_method(method);
             responder.sender.send(|output| encode_error(output, request_id, WHOLE_REQUEST, &error));
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::define_method;
-use crate::ReplicaId;
+use crate::{ProtocolVersion, ReplicaId};
 
 /// How long a reader may rely on the epoch that the log replicas last reported. A new epoch gives
 /// out no position for this long, so nobody reads such a position under the previous epoch.
@@ -29,6 +29,8 @@ pub struct LogView {
     pub is_proven: bool,
     /// The version of the replica's newest shard map.
     pub shard_map_version: u64,
+    /// The replicated version that every node has, as far as the replica knows.
+    pub cluster_version: ProtocolVersion,
     /// Whether an operator has set a read cap on any name.
     pub has_read_caps: bool,
     /// The addresses that replace those of `cluster.toml`.

@@ -16,7 +16,7 @@ use super::statistics::LatencyHistogram;
 use super::{ControlRequest, define_method};
 use crate::lineage::{Lineage, Origin};
 use crate::shard::{ShardMap, ShardMapDelta, ShardMapId, ShardSet};
-use crate::{LeaseId, ReplicaId, ServerId, ServiceError, WriterId};
+use crate::{LeaseId, ProtocolVersion, ReplicaId, ServerId, ServiceError, WriterId};
 
 /// Opens a writer session.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -292,6 +292,8 @@ pub struct ReplicaStatus {
     pub id: ReplicaId,
     /// A random number that tells its process from any other with the same id.
     pub incarnation: Option<u64>,
+    /// The replicated version that every node has, as far as it knows.
+    pub cluster_version: ProtocolVersion,
     /// The leader that it knows, which may be itself.
     pub leader: Option<ReplicaId>,
     /// Whether it still lacks proof that its disk is current.

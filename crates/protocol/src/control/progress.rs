@@ -7,13 +7,16 @@ use surgepage_format::Position;
 
 use super::define_method;
 use super::overrides::ActiveOverrides;
-use crate::WorkerId;
+use crate::{ProtocolVersion, WorkerId};
 
 /// A worker's periodic report to the log leader. It drives pushback and trimming.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReportProgress {
     /// The sender.
     pub worker: WorkerId,
+    /// The version of its release.
+    #[serde(default)]
+    pub protocol_version: ProtocolVersion,
     /// Whether the worker has caught up and answers reads.
     pub is_serving: bool,
     /// The end of the log that it has indexed.
@@ -134,6 +137,9 @@ pub struct ProgressReply {
     /// The replicated horizon.
     #[serde(default)]
     pub horizon: Position,
+    /// The replicated version that every node has.
+    #[serde(default)]
+    pub cluster_version: ProtocolVersion,
     /// The epoch of the log to which the positions refer.
     #[serde(default)]
     pub epoch: u64,

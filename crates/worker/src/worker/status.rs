@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::{FindIndexedPages, WorkerStatus};
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -59,6 +60,7 @@ impl<H: Host> Worker<H> {
         let positions = state.store.get_positions();
         ReportProgress {
             worker: state.id,
+            protocol_version: ProtocolVersion::CURRENT,
             is_serving: state.is_serving(),
             received: positions.received,
             checkpointed: positions.checkpointed,

@@ -127,7 +127,7 @@ async fn relay_names_the_cause_of_a_refusal() {
         let mut connection = connect().await;
         connection.call(&OpenRelay { replica: REPLICA }).await.ok()?;
         let error = connection.call(&GetShardMap {}).await.unwrap_err();
-        error.to_string().contains("a relay has no method \"get_shard_map\"").then_some(())
+        error.to_string().contains("has no method \"get_shard_map\"").then_some(())
     })
     .await;
 }
