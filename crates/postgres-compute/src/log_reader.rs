@@ -12,7 +12,7 @@ use surgepage_postgres::wal::{WAL_PAGE_BYTES, replace_timeline};
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 
 use crate::error::{ComputeError, Result, refuse};
-use crate::snapshot::MetadataStore;
+use crate::snapshot::{MetadataStore, is_damage};
 
 pub struct LogReader {
     client: Option<Client>,
@@ -170,6 +170,16 @@ impl LogReader {
             }
         }
     }
+}
+
+/// Returns whether `error` of a [`LogReader`] reports WAL that has expired, or that the archive
+/// lacks or has no usable copy of. No retry can fix that.
+pub fn is_missing_wal(error: &ComputeError) -> bool {
+    is_damage(error)
+        || matches!(
+            error,
+            ComputeError::Refused(_) | ComputeError::Archive(ArchiveError::Expired { .. })
+        )
 }
 
 /// Returns `log_end`, or the start of the large record inside which the log ends there.

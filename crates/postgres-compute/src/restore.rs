@@ -175,7 +175,10 @@ impl RestoredDatabase {
         let redo_start = self.snapshot.redo_start;
         let segment_start = self.snapshot.identity.get_segment_start(redo_start);
         let mut log = LogReader::new(None, &self.source, segment_start);
-        if let Some(prefix) = log.read_range(redo_start).await? {
+        let prefix = log.read_range(redo_start).await?;
+        let wal_start = if prefix.is_some() { segment_start } else { redo_start };
+        store.delete_detached_initial_wal(wal_start).await?;
+        if let Some(prefix) = prefix {
             store.store_initial_wal(segment_start, prefix.into()).await?;
         }
         self.upload_wal(&store, position).await?;

@@ -6,15 +6,14 @@ Found by a model reading the compute node's code.
 
 **Cause.** The primary copied that WAL only in the background, from 0.5 s after its start.
 
-**Fix.** It copies it before it reports that it is ready, unless slots retain over 1 GiB.
+**Fix.** It reports that it is ready only once it has copied all of that WAL, and waits out an outage of the archive for it. A local failure, such as a
+full disk, and WAL that the cluster has lost end the wait with a warning.
 
-**Test.** `metadata::new_archive::primary_has_the_wal_of_its_slots_once_it_is_ready`.
+**Test.** In `metadata::new_archive`: `primary_has_the_wal_of_its_slots_once_it_is_ready` and
+`promotion_returns_only_after_the_node_has_copied_the_wal_of_its_slots`.
 
 **Cost.** `start` and `promote` report later if slots retain WAL. PostgreSQL accepts connections as early as before.
 
-**Limit.** With more than 1 GiB, the copy completes only after that report. `primary_has_wal_beyond_the_awaited_amount_once_it_is_ready` lowers the limit, and is
-expected to fail. The slot's consumer gets PostgreSQL's error for a removed segment, and no commit is lost.
-
-Until the copy ends, that WAL is only in the archive and in the previous primary's directory, so nothing but a later report protects it. The report also ends
-`--timeout`. Without the limit, one abandoned slot would make every `start --timeout` shut down a primary that already accepts commits, and `promote` would take as
-long as the copy. A copy before the fence would stop writes for that long after a crash. Neither was built.
+**First attempt.** Release 0.2.0 waited for at most 1 GiB, because the report also ended `--timeout`: one abandoned slot would have made every
+`start --timeout` shut down a primary that already accepted commits. The timeout now ends when PostgreSQL opens. A copy before the fence would stop
+writes for that long after a crash, and was not built.

@@ -21,10 +21,8 @@ use super::NodeContext;
 use super::directory::NodeDirectory;
 use super::earlier_epoch::{EarlierCopy, get_copy_path, get_primary_marker_path};
 use crate::error::{ComputeError, Result, WithPath, refuse};
-use crate::log_reader::LogReader;
-use crate::snapshot::{
-    DurableState, LocalCopy, LocalState, MetadataStore, Snapshot, StateVersion, is_damage,
-};
+use crate::log_reader::{LogReader, is_missing_wal};
+use crate::snapshot::{DurableState, LocalCopy, LocalState, MetadataStore, Snapshot, StateVersion};
 use crate::wal_directory::WalDirectory;
 
 const COPY_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,6 +36,8 @@ pub struct MetadataBackup {
     copy: LocalCopy,
     /// Where recovery from the copy's snapshot starts, once the node has begun to take over.
     redo_start: watch::Sender<Option<Position>>,
+    /// Whether the primary has once copied all the WAL that it retains, or cannot.
+    has_retained_wal: watch::Sender<bool>,
 }
 
 impl MetadataBackup {
@@ -46,7 +46,8 @@ impl MetadataBackup {
         let epoch = client.get_lineage().await?.get_epoch();
         let copy = LocalCopy::open(&get_copy_path(client, directory, epoch)).await?;
         let (client, store) = (client.clone(), store.clone());
-        Ok(Self { client, store, epoch, copy, redo_start: watch::Sender::new(None) })
+        let (redo_start, has_retained_wal) = Default::default();
+        Ok(Self { client, store, epoch, copy, redo_start, has_retained_wal })
     }
 
     /// Publishes the copy if the archive has no snapshot. `directory` must still have the previous
@@ -190,15 +191,10 @@ impl MetadataBackup {
         tolerate_local_failure(result)
     }
 
-    /// Copies the WAL from `start` up to the snapshot, which slots need from a new archive. If that
-    /// fails, [`copy_saved_wal`] copies as much as the cluster has.
-    pub async fn copy_retained_wal(&self, start: Position, identity: WalIdentity) {
-        let redo_start = *self.redo_start.borrow();
-        if let Some(end) = redo_start.filter(|redo_start| start < *redo_start)
-            && let Err(error) = self.copy_wal(identity.get_segment_start(start)..end).await
-        {
-            tracing::debug!(%error, "the local copy lacks some of the retained WAL");
-        }
+    /// Waits until [`copy_saved_wal`] has copied the WAL that slots need from a new archive. It
+    /// waits out an outage of the archive, but not a local failure.
+    pub async fn wait_for_retained_wal(&self) {
+        let _ = self.has_retained_wal.subscribe().wait_for(|has_wal| *has_wal).await;
     }
 
     async fn copy_wal(&self, range: Range<Position>) -> Result<()> {
@@ -250,7 +246,7 @@ pub async fn copy_saved_wal(context: Arc<NodeContext>) -> Result<()> {
     tolerate_local_failure(File::create_new(&marker_path).map(drop).with_path(&marker_path))?;
     // The cluster lacks some of the retained WAL before this position.
     let mut available_start = Position(0);
-    let mut delay = COPY_INTERVAL;
+    let mut delay = Duration::ZERO;
     loop {
         tokio::time::sleep(std::mem::replace(&mut delay, COPY_INTERVAL)).await;
         let (heartbeat, redo_start) = (*context.heartbeat.borrow(), *backup.redo_start.borrow());
@@ -265,7 +261,7 @@ pub async fn copy_saved_wal(context: Arc<NodeContext>) -> Result<()> {
             backup.copy_wal(redo_start..saved).await?;
             let start = retained_start.max(available_start);
             match backup.copy_first_gap(start..redo_start).await {
-                Err(error) if is_expired(&error) => {
+                Err(error) if is_missing_wal(&error) => {
                     let end = identity.get_segment_start(start) + u64::from(identity.segment_bytes);
                     let stored_start = backup.store.find_stored_wal_start(start + 1..end).await?;
                     available_start = stored_start.unwrap_or(end);
@@ -274,7 +270,11 @@ pub async fn copy_saved_wal(context: Arc<NodeContext>) -> Result<()> {
                 result => result,
             }
         };
-        match update_copy.await {
+        let result = update_copy.await;
+        if result.as_ref().map_or_else(|error| !is_transient(error), |has_copied| !has_copied) {
+            backup.has_retained_wal.send_replace(true);
+        }
+        match result {
             Ok(true) => delay = Duration::ZERO,
             Ok(false) => {}
             Err(error) => {
@@ -289,14 +289,14 @@ fn is_expired(error: &ComputeError) -> bool {
     matches!(error, ComputeError::Archive(ArchiveError::Expired { .. }))
 }
 
-/// Passes on only the failures of the log and the archive that a retry can fix.
+/// Returns whether `error` is a failure of the log or the archive that a retry can fix.
+fn is_transient(error: &ComputeError) -> bool {
+    matches!(error, ComputeError::Archive(_) | ComputeError::Client(_)) && !is_missing_wal(error)
+}
+
 fn tolerate_local_failure(result: Result<()>) -> Result<()> {
     match result {
-        Err(error @ (ComputeError::Archive(_) | ComputeError::Client(_)))
-            if !is_expired(&error) && !is_damage(&error) =>
-        {
-            Err(error)
-        }
+        Err(error) if is_transient(&error) => Err(error),
         Err(error) => {
             tracing::warn!(%error, "the local copy of the metadata is incomplete");
             Ok(())

@@ -66,6 +66,8 @@ pub async fn monitor_start(
         let has_position =
             matches!(step, StartStep::DownloadingWal { .. } | StartStep::ReplayingWal { .. });
         let failure = match timeout {
+            // PostgreSQL has opened, and an abandoned slot can retain any amount of WAL.
+            _ if step == StartStep::RestoringRetainedWal => continue,
             Some(timeout) if start_time.elapsed() >= timeout => {
                 format!("did not start within {timeout:?}")
             }
@@ -75,5 +77,22 @@ pub async fn monitor_start(
             _ => continue,
         };
         return ComputeError::Refused(format!("the node {failure} (see --timeout); it was {step}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn timeout_does_not_apply_to_the_retained_wal() {
+        for (step, expects_failure) in
+            [(StartStep::Fencing, true), (StartStep::RestoringRetainedWal, false)]
+        {
+            let progress = watch::Sender::new(step);
+            let monitor = monitor_start(&progress, Some(Duration::ZERO));
+            let result = tokio::time::timeout(3 * POLL_INTERVAL, monitor).await;
+            assert_eq!(result.is_ok(), expects_failure, "{step}");
+        }
     }
 }

@@ -14,14 +14,12 @@ use surgepage_postgres_preload::message::{FAILURE, ServerPhase, WAL_START_PATH};
 
 use super::{NodeContext, durable_files};
 use crate::error::{Result, WithPath};
-use crate::log_reader::LogReader;
+use crate::log_reader::{LogReader, is_missing_wal};
 use crate::snapshot::{create_complete_file, run_blocking};
 use crate::wal_directory::WalDirectory;
 
-/// How much retained WAL a node restores before it reports that it is ready.
+/// How much retained WAL a node restores in `pg_wal` before it reports that it is ready.
 const MAX_AWAITED_BYTES: u64 = 1 << 30;
-/// Replaces [`MAX_AWAITED_BYTES`] in a cluster with `enable_test_features`.
-const MAX_AWAITED_BYTES_VARIABLE: &str = "SURGEPAGE_TEST_MAX_AWAITED_WAL_BYTES";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PIN_REWRITE_INTERVAL: Duration = Duration::from_secs(10);
@@ -88,11 +86,6 @@ pub async fn restore_retained_segments(context: Arc<NodeContext>) -> Result<()> 
         };
         phase = new_phase;
         restore_segments_before(&context, end, phase).await;
-        // The operator may discard the previous primary's directory once this one is ready.
-        if phase == ServerPhase::Primary && *context.restored_wal_phase.borrow() != phase {
-            let start = context.heartbeat.borrow().retained_start;
-            context.metadata_backup.copy_retained_wal(start, context.identity).await;
-        }
         context.restored_wal_phase.send_replace(phase);
     }
     Ok(())
@@ -100,10 +93,6 @@ pub async fn restore_retained_segments(context: Arc<NodeContext>) -> Result<()> 
 
 async fn restore_segments_before(context: &NodeContext, end: Position, phase: ServerPhase) {
     let segment_bytes = u64::from(context.identity.segment_bytes);
-    let max_awaited_bytes = (std::env::var(MAX_AWAITED_BYTES_VARIABLE).ok())
-        .filter(|_| context.client.get_config().enable_test_features)
-        .and_then(|value| value.parse().ok())
-        .unwrap_or(MAX_AWAITED_BYTES);
     // Less is retained once a slot advances or is dropped.
     let get_retained_start =
         || context.identity.get_segment_start(context.heartbeat.borrow().retained_start);
@@ -112,11 +101,15 @@ async fn restore_segments_before(context: &NodeContext, end: Position, phase: Se
     while start < end {
         let result = restore_segment(context, &mut log, start).await;
         restored_bytes += segment_bytes;
-        if result.is_err() || restored_bytes >= max_awaited_bytes {
+        if result.is_err() || restored_bytes >= MAX_AWAITED_BYTES {
             context.restored_wal_phase.send_replace(phase);
         }
         match result {
             Ok(()) => start = start + segment_bytes,
+            Err(error) if is_missing_wal(&error) => {
+                tracing::error!(%error, start = %Lsn(start), "skipping a lost WAL segment");
+                start = start + segment_bytes;
+            }
             Err(error) => {
                 tracing::warn!(%error, start = %Lsn(start), "cannot restore a WAL segment");
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -127,10 +120,14 @@ async fn restore_segments_before(context: &NodeContext, end: Position, phase: Se
 }
 
 /// Waits for the segments that the server retains in `phase`, which tools such as `pg_waldump`
-/// read directly. It waits for at most [`MAX_AWAITED_BYTES`].
+/// read directly. It waits for at most [`MAX_AWAITED_BYTES`] of them. A primary also waits until its
+/// local copy has all of that WAL, because the operator may then discard its predecessor's directory.
 pub async fn wait_for_retained_segments(context: &NodeContext, phase: ServerPhase) -> Result<()> {
     let mut phases = context.restored_wal_phase.subscribe();
     phases.wait_for(|restored_phase| *restored_phase >= phase).await.map_err(io::Error::other)?;
+    if phase == ServerPhase::Primary {
+        context.metadata_backup.wait_for_retained_wal().await;
+    }
     Ok(())
 }
 

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use surgepage_client::Client;
+use surgepage_client::{Client, Writer};
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, RelationFile};
@@ -31,8 +31,6 @@ pub fn is_server_stopped(data_directory: &Path) -> bool {
 /// Returns the end of the log.
 pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -> Result<Position> {
     let (store, client) = (MetadataStore::open(config).await?, Client::new(config)?);
-    // If the log ends with the server's shutdown afterwards, these are from nodes that wrote no WAL.
-    let state_objects = store.list_state_objects().await?;
     let mut position = client.get_saved_position().await?;
     let snapshot = load_stock_snapshot(&store, position).await?;
     let data_directory =
@@ -45,14 +43,31 @@ pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -
         source.check_relation_files()?;
         let snapshot = capture_snapshot(&store, &source, &summary, position).await?;
         source.check_unchanged()?;
-        // They have an older snapshot's configuration, which would override that of this one.
-        store.delete_objects(state_objects).await?;
+        let writer = fence_stalled_nodes(&client, position).await?;
+        // Their states have an older snapshot's configuration, which would override this one's.
+        store.delete_states_before(writer.get_id().0).await?;
         store.publish_snapshot(snapshot, position).await?;
     } else {
         // A stream that still runs would move the end.
         position = client.open_exclusive_writer().await?.get_initial_log_end();
     }
     store.store_stream_end(Some(StreamEnd { position, data_directory })).await.map(|()| position)
+}
+
+/// Fences the compute nodes that have taken over at `log_end` and have written no WAL yet. One that
+/// continued would run without its durable state. Fails if the log no longer ends there.
+async fn fence_stalled_nodes(client: &Client, log_end: Position) -> Result<Writer> {
+    // The first check spares a primary that has opened meanwhile.
+    if client.get_saved_position().await? == log_end {
+        let writer = client.open_exclusive_writer().await?;
+        if writer.get_initial_log_end() == log_end {
+            return Ok(writer);
+        }
+    }
+    refuse!(
+        "a compute node or a stream has written the log past LSN {} since the command began",
+        Lsn(log_end)
+    )
 }
 
 /// Fails unless the log's last record is the shutdown checkpoint of `source`.

@@ -134,12 +134,16 @@ impl MetadataStore {
         Ok(())
     }
 
-    /// Returns the names of all states, and of the history of their user files.
-    pub async fn list_state_objects(&self) -> Result<Vec<String>> {
-        let (versions, entries) =
+    /// Deletes the states of the primaries that the log's `writer` has fenced, and the history of
+    /// their user files.
+    pub async fn delete_states_before(&self, writer: u64) -> Result<()> {
+        let (mut versions, mut entries) =
             tokio::try_join!(self.list_state_versions(), self.list_history_entries())?;
+        versions.retain(|version| version.primary.writer < writer);
+        entries.retain(|entry| entry.version.primary.writer < writer);
         let state_names = versions.into_iter().map(StateVersion::to_object_name);
-        Ok(state_names.chain(entries.into_iter().map(HistoryEntry::to_object_name)).collect())
+        let entry_names = entries.into_iter().map(HistoryEntry::to_object_name);
+        self.delete_objects(state_names.chain(entry_names).collect()).await
     }
 
     async fn list_primaries(&self) -> Result<Vec<PrimaryId>> {

@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_client::Client;
+use surgepage_format::Position;
 use surgepage_protocol::control::archive::MIRROR_DIRECTORY;
 use surgepage_protocol::control::log::GetReplicaStatus;
 
 use super::MetadataStore;
 use super::file_set::ChunkId;
 use super::objects::{COPY_SUFFIX, format_chunk_name};
+use super::store::format_name;
 use super::timeline::EPOCH_DIRECTORY;
 use crate::error::Result;
 
@@ -28,6 +30,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl MetadataStore {
+    /// Deletes the initial WAL before `start` unless it reaches that position. An interrupted restore can
+    /// have left the beginning of an older snapshot's WAL.
+    pub async fn delete_detached_initial_wal(&self, start: Position) -> Result<()> {
+        let mut names = self.list_names("initial-wal").await?;
+        names.retain(|&[object_start]| object_start < start.0);
+        if names.is_empty()
+            || self.load_initial_wal(Position(start.0 - 1)).await?.get_end() >= start
+        {
+            return Ok(());
+        }
+        let names = names.iter().map(|fields| format_name("initial-wal", fields));
+        self.delete_objects(names.collect()).await
+    }
+
     /// Mirrors the object `snapshot_name`, which refers to `chunks`. An interrupted import or restore
     /// can have left other snapshots at the start of the log.
     pub(super) async fn mirror_initial_objects(
@@ -114,7 +130,6 @@ async fn copy_objects(
 mod tests {
     use surgepage_archive::Archive;
     use surgepage_config::{ArchiveConfig, ClusterConfig};
-    use surgepage_format::Position;
     use surgepage_postgres::WalIdentity;
 
     use super::*;

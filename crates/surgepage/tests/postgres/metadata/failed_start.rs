@@ -5,6 +5,8 @@ use std::process::Command;
 use std::time::Instant;
 
 use anyhow::Result;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use surgepage_client::Client;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 use surgepage_protocol::NodeId;
@@ -14,6 +16,7 @@ use super::{get_archive_directory, list_objects, promote_node, shut_down_node};
 use crate::epochs::force_recovery;
 use crate::harness::{ChildGuard, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 use crate::log_proxy::ProxiedNode;
+use crate::stream_end::end_stream;
 
 /// Starts a primary that registers, and then cannot use the history of the user's files.
 fn fail_start_after_registration(database: &TestDatabase) -> Result<()> {
@@ -53,6 +56,30 @@ fn end_of_a_stream_is_checked_after_a_failed_start() -> Result<()> {
     fail_start_after_registration(&database)?;
     server.start()?;
     assert_error_contains(database.start_node(&[]), "has run since it shut down");
+    Ok(())
+}
+
+#[test]
+fn end_of_a_stream_fences_a_stalled_takeover_before_it_deletes_its_state() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::create(&installation, &[])?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    stream_until_shutdown(&database, &mut server, "create unlogged table t as select 7")?;
+    end_stream(&database, "--accept-loss")?;
+    let node = database.start_node(&["--read-node"])?;
+    let text = fs::read_to_string(node.get_data_directory().join("postmaster.pid"))?;
+    let postmaster_id = Pid::from_raw(text.lines().next().unwrap_or_default().parse()?);
+    kill(postmaster_id, Signal::SIGSTOP)?;
+    let promotion_result = std::thread::scope(|scope| {
+        let promotion = scope.spawn(|| promote_node(&database, &node));
+        let signal_path = node.get_data_directory().join("promote");
+        let result = wait_until("the node has taken over", || Ok(signal_path.exists()))
+            .and_then(|()| end_stream(&database, &server.data_directory));
+        kill(postmaster_id, Signal::SIGCONT)?;
+        result.map(|()| promotion.join().unwrap())
+    })?;
+    assert_error_contains(promotion_result, "ended during the promotion");
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod new_archive;
 mod object_retention;
 mod orphaned_manifests;
 mod random_ddl;
+mod repeated_restore;
 mod restored_files;
 mod restored_stock_files;
 mod root_agent;

@@ -142,56 +142,51 @@ fn primary_has_the_wal_of_its_slots_once_it_is_ready() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a ready primary lacks the WAL of its slot")]
-fn primary_has_wal_beyond_the_awaited_amount_once_it_is_ready() {
-    let run_scenario = || {
-        let Some(database) = TestDatabase::create(shorten_upload_interval)? else {
-            return Ok(false);
-        };
-        let create_start_command = || {
-            let mut command = database.create_command("start");
-            command.args(["-cwal_level=logical", "--timeout=180s"]);
-            command.env("SURGEPAGE_TEST_MAX_AWAITED_WAL_BYTES", "1");
-            command
-        };
-        let mut first = NodeProcess::start(create_start_command(), &database.installation)?;
-        first
-            .endpoint
-            .run_sql("select pg_create_logical_replication_slot('s', 'test_decoding')")?;
-        let archive_next_segment = || {
-            let position = save_record_after(&first, "select pg_switch_wal()")?;
-            wait_until_restorable(&database, position).map(|()| position)
-        };
-        archive_next_segment()?;
-        archive_next_segment()?;
-        let position = archive_next_segment()?;
-        write_until_trimmed(&database, &first, archive_next_segment()?)?;
-        shut_down_node(&mut first)?;
-        // A replica also keeps recent WAL in memory.
-        restart_nodes(&database, true)?;
-        database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
-        // This object holds up the copy two segments after the slot's. A name starts with the end.
-        let directory = get_archive_directory(&database).join("log/000000000");
-        let paths = directory.read_dir()?.map(|entry| Ok(entry?.path()));
-        let mut paths = paths.collect::<Result<Vec<_>>>()?;
-        paths.retain(|path| *path >= directory.join(format!("{:016x}", position.0)));
-        let outage = UnreachableObject::new(paths.iter().min().expect("the WAL is archived"))?;
-        let mut second = NodeProcess::start(create_start_command(), &database.installation)?;
-        wait_until("the copy reaches the object", || Ok(second.read_log().contains("os error 6")))?;
-        second.send_signal(Signal::SIGKILL);
-        second.wait_for_exit()?;
-        drop(outage);
-        lose_archive(&database)?;
-        create_archive(&database)?;
-        second.restart(create_start_command())?;
-        let result = second.endpoint.run_sql("select pg_logical_slot_get_changes('s', null, null)");
-        let has_wal = result.is_ok();
-        if !has_wal {
-            assert_error_contains(result, "has already been removed");
-        }
-        anyhow::Ok(has_wal)
+fn promotion_returns_only_after_the_node_has_copied_the_wal_of_its_slots() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut first = database.start_node(&["-cwal_level=logical"])?;
+    first.endpoint.run_sql("select pg_create_logical_replication_slot('s', 'test_decoding')")?;
+    let archive_next_segment = || {
+        let position = save_record_after(&first, "select pg_switch_wal()")?;
+        wait_until_restorable(&database, position).map(|()| position)
     };
-    assert!(run_scenario().unwrap(), "known issue: a ready primary lacks the WAL of its slot");
+    archive_next_segment()?;
+    archive_next_segment()?;
+    let position = archive_next_segment()?;
+    write_until_trimmed(&database, &first, archive_next_segment()?)?;
+    shut_down_node(&mut first)?;
+    // A replica also keeps recent WAL in memory.
+    restart_nodes(&database, true)?;
+    database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
+    // This object holds up the copy two segments after the slot's. A name starts with the end.
+    let directory = get_archive_directory(&database).join("log/000000000");
+    let paths = directory.read_dir()?.map(|entry| Ok(entry?.path()));
+    let mut paths = paths.collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| *path >= directory.join(format!("{:016x}", position.0)));
+    let outage = UnreachableObject::new(paths.iter().min().expect("the WAL is archived"))?;
+    let mut second = database.start_node(&["--read-node", "-cwal_level=logical"])?;
+    std::thread::scope(|scope| {
+        let outage = outage;
+        let promotion = scope.spawn(|| promote_node(&database, &second));
+        wait_until("the copy is retried", || {
+            let failure_count = second.read_log().matches("os error 6").count();
+            Ok(failure_count > 1 || promotion.is_finished())
+        })?;
+        assert!(!promotion.is_finished(), "{:?}", promotion.join());
+        second.endpoint.run_sql("create table t as select 7")?;
+        drop(outage);
+        promotion.join().unwrap()
+    })?;
+    second.send_signal(Signal::SIGKILL);
+    second.wait_for_exit()?;
+    lose_archive(&database)?;
+    create_archive(&database)?;
+    let mut command = database.create_command("start");
+    command.arg("-cwal_level=logical");
+    second.restart(command)?;
+    let query = "select count(*) from pg_logical_slot_get_changes('s', null, null) where data like 'table%'";
+    assert_eq!(second.endpoint.run_sql(query)?, "1");
+    Ok(())
 }
 
 #[test]
