@@ -82,8 +82,7 @@ impl Acceptor {
         };
         let TlsSession { opener, sealer, peer_chain: chain } =
             TlsSession::accept(tls.get_settings().server_config.clone(), &mut socket).await?;
-        let (context, cluster_id) = (tls.clone(), self.cluster_id);
-        let credential = PeerCredential { context, cluster_id, chain, server_name: None };
+        let credential = PeerCredential::new(tls.clone(), self.cluster_id, chain, None);
         Ok(Stream::with_tls(socket, opener, sealer, credential))
     }
 

@@ -106,8 +106,7 @@ impl Connector {
         let config = tls.get_settings().client_config.clone();
         let TlsSession { opener, sealer, peer_chain: chain } =
             TlsSession::connect(config, name.clone(), &mut socket).await?;
-        let (context, cluster_id) = (tls.clone(), self.cluster_id);
-        let credential = PeerCredential { context, cluster_id, chain, server_name: Some(name) };
+        let credential = PeerCredential::new(tls.clone(), self.cluster_id, chain, Some(name));
         Ok(Stream::with_tls(socket, opener, sealer, credential))
     }
 }

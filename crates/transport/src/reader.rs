@@ -108,6 +108,10 @@ impl FrameReader {
                 )
                 .into());
             }
+            if let Some(credential) = &self.credential {
+                // A later call must not return these bytes either.
+                credential.check_trust().inspect_err(|_| self.buffer.bytes.clear())?;
+            }
         }
     }
 

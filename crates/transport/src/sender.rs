@@ -45,8 +45,7 @@ impl FrameSender {
         if let Some(credential) = credential {
             let abort_signal = queue.get_abort_signal();
             trust_task.spawn(async move {
-                let error = credential.wait_until_untrusted().await;
-                tracing::warn!(%error, "closing a connection whose certificate is no longer trusted");
+                credential.wait_until_untrusted().await;
                 abort_signal.upgrade().inspect(|signal| signal.notify_one());
             });
         }

@@ -94,7 +94,7 @@ impl Stream {
 
     pub fn into_halves(self) -> (ReadHalf, WriteHalf) {
         let (read_half, write_half) = self.socket.into_split();
-        ((read_half, self.input), WriteHalf::new(write_half, self.sealer))
+        ((read_half, self.input), WriteHalf::new(write_half, self.sealer.zip(self.credential)))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, IoSlice};
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use rustix::net::{SendFlags, Shutdown, send, sendmsg, shutdown};
@@ -9,6 +10,7 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 
+use crate::credential::PeerCredential;
 use crate::tls_session::RecordSealer;
 
 /// How much ciphertext is prepared for one system call.
@@ -28,13 +30,16 @@ pub(crate) struct WriteHalf {
 
 struct TlsOutput {
     sealer: RecordSealer,
+    credential: Arc<PeerCredential>,
     /// The ciphertext that the socket did not accept.
     unsent: Bytes,
 }
 
 impl WriteHalf {
-    pub fn new(socket: OwnedWriteHalf, sealer: Option<RecordSealer>) -> Self {
-        Self { socket, tls: sealer.map(|sealer| TlsOutput { sealer, unsent: Bytes::new() }) }
+    pub fn new(socket: OwnedWriteHalf, tls: Option<(RecordSealer, Arc<PeerCredential>)>) -> Self {
+        let tls =
+            tls.map(|(sealer, credential)| TlsOutput { sealer, credential, unsent: Bytes::new() });
+        Self { socket, tls }
     }
 
     /// Returns the bytes that an unfinished write has consumed but not sent.
@@ -79,7 +84,11 @@ fn send_plaintext(
     tls: &mut Option<TlsOutput>,
     plaintext: &mut impl Buf,
 ) -> io::Result<()> {
-    let Some(TlsOutput { sealer, unsent }) = tls else { return send_all(socket, plaintext) };
+    let Some(TlsOutput { sealer, credential, unsent }) = tls else {
+        return send_all(socket, plaintext);
+    };
+    // The shutdown also ends the reader's wait.
+    credential.check_trust().inspect_err(|_| _ = shutdown(socket, Shutdown::Both))?;
     if !unsent.is_empty() {
         send_all(socket, unsent)?;
         *unsent = Bytes::new();

@@ -6,6 +6,8 @@ use std::time::Duration;
 use surgepage_certificates::CertificateAuthority;
 use surgepage_client::ClusterConfig;
 use surgepage_config::TlsConfig;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::control::role::Role;
 use surgepage_protocol::frame::FrameKind;
@@ -37,9 +39,12 @@ async fn connections_end_when_their_credential_expires() {
     assert_closed(connections).await;
 }
 
-#[tokio::test]
-async fn connections_to_a_node_end_when_its_authority_is_removed() {
-    let cluster = start_tls_cluster().await;
+/// Opens a connection to each of two nodes, runs `prepare` on it, and then removes the nodes'
+/// authority from the client's files.
+async fn connect_and_remove_authority(
+    cluster: &TestCluster,
+    prepare: impl Fn(&Connection),
+) -> Vec<Connection> {
     // The nodes keep their files, as revoked ones do.
     let [config, foreign_config] = ["client", "foreign"].map(|name| {
         let directory = cluster.directory.path().join(name);
@@ -53,10 +58,46 @@ async fn connections_to_a_node_end_when_its_authority_is_removed() {
     fs::copy(node_tls.get_authority_path(), tls.get_authority_path()).unwrap();
     fs::copy(node_tls.get_credential_path("admin"), tls.get_credential_path("admin")).unwrap();
     let mut connections = Vec::new();
-    for endpoint in list_endpoints(&cluster).await {
+    for endpoint in list_endpoints(cluster).await {
         connections.push(open_connection(&config, endpoint).await);
     }
+    connections.iter().for_each(prepare);
     fs::rename(foreign_tls.get_authority_path(), tls.get_authority_path()).unwrap();
+    connections
+}
+
+#[tokio::test]
+async fn connections_to_a_node_end_when_its_authority_is_removed() {
+    let cluster = start_tls_cluster().await;
+    assert_closed(connect_and_remove_authority(&cluster, |_| {}).await).await;
+}
+
+/// Blocks the runtime past the reload of the files, as Python does between two calls.
+fn suspend_runtime() {
+    std::thread::sleep(Duration::from_secs(2));
+}
+
+fn send_request(connection: &Connection) {
+    connection.sender.encode_and_send_now(|output| GetLogView {}.encode(output, 0));
+}
+
+#[tokio::test]
+async fn suspended_runtime_accepts_no_reply_of_a_revoked_node() {
+    let cluster = start_tls_cluster().await;
+    let connections = connect_and_remove_authority(&cluster, send_request).await;
+    suspend_runtime();
+    assert_closed(connections).await;
+}
+
+#[tokio::test]
+async fn suspended_runtime_sends_nothing_to_a_revoked_node() {
+    let cluster = start_tls_cluster().await;
+    let connections = connect_and_remove_authority(&cluster, |_| {}).await;
+    suspend_runtime();
+    for connection in &connections {
+        send_request(connection);
+        assert!(connection.sender.get_queued_bytes() > 0, "the request was written");
+    }
     assert_closed(connections).await;
 }
 
