@@ -99,6 +99,10 @@ impl Client {
         Ok(self.run_call(py, |client| client.get_saved_position())?.0)
     }
 
+    fn accept_epoch(&self, py: Python<'_>) -> PyResult<()> {
+        self.run_call(py, |client| client.accept_epoch())
+    }
+
     fn get_status<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let status = self.run_call(py, |client| async { Ok(client.get_cluster_status().await) })?;
         py.import("json")?.call_method1("loads", (serde_json::json!(status).to_string(),))

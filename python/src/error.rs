@@ -32,7 +32,7 @@ pub fn convert_error(error: ClientError) -> PyErr {
             _ => ("InvalidRequestError", None),
         },
         ClientError::Connection { .. } | ClientError::Timeout { .. } => ("UnavailableError", None),
-        ClientError::EpochEnded { .. } => ("FencedError", None),
+        ClientError::EpochEnded { .. } => ("EpochEndedError", None),
         ClientError::Aborted { .. } => ("AbortedError", None),
         ClientError::OutcomeUnknown { .. } => ("OutcomeUnknownError", None),
     };

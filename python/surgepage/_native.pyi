@@ -43,6 +43,9 @@ class Client:
     def get_saved_position(self) -> int:
         """Return a position at or past every append that was acknowledged before the call."""
 
+    def accept_epoch(self) -> None:
+        """Continue after `EpochEndedError`. Discard every page and position that you have kept."""
+
     def get_status(self) -> dict[str, Any]:
         """Return the state of every node, as `surgepage status --json` prints it."""
 

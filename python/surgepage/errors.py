@@ -44,6 +44,13 @@ class FencedError(SurgepageError):
     """The batch was not saved, because the writer's session has ended."""
 
 
+class EpochEndedError(SurgepageError):
+    """The log has begun a new epoch, which reuses positions, so kept pages may be wrong.
+
+    Calls fail until `Client.accept_epoch`.
+    """
+
+
 class AbortedError(SurgepageError):
     """The batch was not saved, because an earlier batch of its writer was refused."""
 

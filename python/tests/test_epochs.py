@@ -76,8 +76,14 @@ def test_position_of_a_new_log_is_never_read_from_the_lost_one(tmp_path: Path) -
         next(tmp_path.glob("*.witness")).unlink()
         command = [BINARY, "log-server", "--id", "0", "--cluster", str(direct_file)]
         stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        with pytest.raises(errors.EpochEndedError):
+            client.open_writer()
+        client.accept_epoch()
         with client.open_writer() as writer:
             assert writer.append(Batch().write((1, 0), 0, b"new")).end == position
+        with pytest.raises(errors.EpochEndedError):
+            other_client.get_page((1, 0), position)
+        other_client.accept_epoch()
         for reader in (client, other_client):
             with pytest.raises(errors.UnavailableError):
                 reader.get_page((1, 0), position)

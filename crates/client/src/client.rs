@@ -126,6 +126,10 @@ impl Client {
     fn create(config: &ClusterConfig, address_path: Option<PathBuf>) -> io::Result<Self> {
         config.validate().map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
         let knowledge = Arc::new(LogKnowledge::new(config, address_path));
+        if config.is_node_process {
+            // A node compares the log's lineage with that of its own files.
+            knowledge.epoch.follow_epochs();
+        }
         let shared = SharedState::new(
             config,
             choose_client_name(config)?,

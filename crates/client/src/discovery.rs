@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use surgepage_protocol::control::discovery::{GetLogView, LogView, MovedReplica};
-use surgepage_protocol::control::log::{GetShardMap, SetReplicaAddress};
+use surgepage_protocol::control::log::{GetSavedPosition, GetShardMap, SetReplicaAddress};
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Endpoint, TransportError};
@@ -183,7 +183,7 @@ impl Client {
     }
 
     /// Runs `call` to the log. After a refused handshake it runs it once more if a replica has
-    /// moved, because another node may have taken that replica's address. It fails if the pinned
+    /// moved, because another node may have taken that replica's address. It fails if the accepted
     /// epoch is known to have ended, before or after `call`.
     pub(crate) async fn call_with_discovery<T, Call: Future<Output = Result<T, ClientError>>>(
         &self,
@@ -191,7 +191,8 @@ impl Client {
     ) -> Result<T, ClientError> {
         let epoch = &self.shared.log_service.knowledge.epoch;
         self.start_polling();
-        epoch.check_pin()?;
+        let call_epoch = epoch.get_accepted_epoch();
+        epoch.check_call_epoch(call_epoch)?;
         let result = match call().await {
             Err(error @ ClientError::Handshake { .. }) => {
                 self.discover_replicas().await;
@@ -199,7 +200,7 @@ impl Client {
             }
             result => result,
         };
-        epoch.check_pin().and(result)
+        epoch.check_call_epoch(call_epoch).and(result)
     }
 
     /// Returns once a read that began at `start_time` may name the client's epoch.
@@ -249,7 +250,7 @@ impl Client {
         }
     }
 
-    /// Fails unless `epoch` is the pinned one, or else was the log's at `time` or later.
+    /// Fails unless `epoch` is the accepted one, and unless that is pinned, was the log's at `time` or later.
     pub(crate) async fn check_epoch(&self, epoch: u64, time: Instant) -> Result<(), ServiceError> {
         let lease = &self.shared.log_service.knowledge.epoch;
         let is_confirmed = || lease.is_valid_at(time) && lease.get_epoch() == epoch;
@@ -261,10 +262,27 @@ impl Client {
         })
     }
 
-    /// Ties this client and its siblings to the log's current epoch. Once a forced recovery or a
-    /// start from empty disks has begun another, their reads and calls to the log fail with
-    /// [`ClientError::EpochEnded`]. Use it in a process that keeps state derived from the log.
-    /// Its reads do not depend on any log replica.
+    /// Continues in the log's current epoch after [`ClientError::EpochEnded`], with all siblings.
+    ///
+    /// The caller must discard every page and position that it has kept, because the new log reuses
+    /// positions. Writers and leases of the old epoch stay ended, and its calls in flight fail.
+    pub async fn accept_epoch(&self) -> Result<(), ClientError> {
+        let log_service = &self.shared.log_service;
+        self.discover_replicas().await;
+        let saved = log_service.call_leader(&GetSavedPosition {}, self.timeout).await?;
+        log_service.knowledge.epoch.accept_epoch(saved.epoch, Instant::now());
+        Ok(())
+    }
+
+    /// Makes this client and its siblings enter each new epoch without [`ClientError::EpochEnded`].
+    /// Use it only in a program that keeps no page or position from one call to the next.
+    pub fn follow_epochs(&self) {
+        self.shared.log_service.knowledge.epoch.follow_epochs();
+    }
+
+    /// States that every position of this client and its siblings is from the log's current epoch,
+    /// and none from another process that may have entered a later one. Their reads then depend on no
+    /// log replica. Once the epoch is known to have ended, they fail with [`ClientError::EpochEnded`].
     pub async fn pin_epoch(&self) -> Result<(), ClientError> {
         self.wait_for_routes(self.timeout).await?;
         self.confirm_epoch(Instant::now(), self.timeout).await?;
@@ -272,7 +290,7 @@ impl Client {
         Ok(())
     }
 
-    /// Waits until the epoch of [`Self::pin_epoch`] has ended, and returns that error.
+    /// Waits until the client's epoch has ended, and returns that error.
     pub async fn wait_for_epoch_end(&self) -> ClientError {
         loop {
             if let Err(error) = self.shared.log_service.knowledge.epoch.check_pin() {

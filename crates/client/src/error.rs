@@ -34,10 +34,12 @@ pub enum ClientError {
     /// The writer's session ended after a reply was lost. The batch may have been saved.
     #[error("the batch may have been saved, but its reply was lost: {cause}")]
     OutcomeUnknown { cause: ServiceError },
-    /// The log has left the epoch of [`crate::Client::pin_epoch`], and reuses its positions.
+    /// The log has left the client's epoch, and reuses its positions. Calls fail until
+    /// [`crate::Client::accept_epoch`].
     #[error(
         "log epoch {pinned_epoch} has ended: a forced recovery or a start from empty disks began \
-         epoch {current_epoch}"
+         epoch {current_epoch}, so pages and positions from before it may be wrong; discard them, \
+         and call accept_epoch or restart the program"
     )]
     EpochEnded { pinned_epoch: u64, current_epoch: u64 },
 }

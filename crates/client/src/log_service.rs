@@ -65,10 +65,9 @@ impl LogService {
         }
     }
 
-    /// Takes the epoch of a leader's reply. It fails if the client is pinned to another.
+    /// Takes the epoch of a leader's reply. It fails if the client has accepted another.
     pub fn observe_epoch(&self, epoch: u64) -> Result<(), ClientError> {
-        self.knowledge.epoch.observe_epoch(epoch, Instant::now());
-        self.knowledge.epoch.check_pin()
+        self.knowledge.epoch.observe_epoch(epoch, Instant::now())
     }
 
     pub fn get_leader_index(&self) -> usize {

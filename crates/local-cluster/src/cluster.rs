@@ -362,9 +362,10 @@ impl LocalCluster {
         }
     }
 
-    /// Creates a client of the cluster.
+    /// Creates a client of the cluster that follows its epochs, since nodes may be wiped.
     pub fn create_client(&self) -> Result<Client> {
-        Client::new(&self.config).map_err(describe_io_error("create a client of", &self.directory))
+        let client = Client::new(&self.config).inspect(Client::follow_epochs);
+        client.map_err(describe_io_error("create a client of", &self.directory))
     }
 
     fn get_node_file(&self, node: NodeId, extension: &str) -> PathBuf {

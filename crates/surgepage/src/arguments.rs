@@ -49,9 +49,11 @@ pub struct ClientArguments {
 }
 
 impl ClientArguments {
-    /// Creates a client from the configuration file.
+    /// Creates a client from the configuration file, for a command that keeps no page or position.
     pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(&self.cluster.load_config()?)?.with_timeout(self.timeout.into()))
+        let client = Client::new(&self.cluster.load_config()?)?;
+        client.follow_epochs();
+        Ok(client.with_timeout(self.timeout.into()))
     }
 }
 

@@ -2,11 +2,14 @@
 //!
 //! A position does not say which epoch it belongs to, and may come from another process. So a read
 //! needs an epoch that a majority of replicas confirmed at most [`EPOCH_LEASE`] before it began.
-//! A pinned client needs none, because all its positions belong to its epoch.
+//!
+//! A program may keep pages and positions, so a client also stays in the first epoch that it learns,
+//! until the program accepts the next. A pinned client has no positions of another process, and so
+//! needs no lease.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use surgepage_protocol::control::discovery::EPOCH_LEASE;
 use surgepage_protocol::lineage::ANY_EPOCH;
@@ -23,14 +26,26 @@ pub(crate) fn find_majority_epoch(votes: &[u64]) -> Option<u64> {
 }
 
 pub(crate) struct EpochLease {
+    /// The log's epoch, by the newest evidence.
     epoch: AtomicU64,
     base_time: Instant,
     /// The end of the lease, in microseconds after `base_time`.
     expiry_micros: AtomicU64,
-    /// The time of the newest evidence. Its lock orders the updates.
-    evidence_time: Mutex<Instant>,
-    /// The only epoch that the client accepts, if it has one.
-    pinned_epoch: OnceLock<u64>,
+    /// Its lock orders the updates.
+    evidence: Mutex<Evidence>,
+    /// The only epoch in which calls succeed. [`ANY_EPOCH`] allows every epoch.
+    accepted_epoch: AtomicU64,
+    /// Whether reads in `accepted_epoch` need no lease.
+    is_pinned: AtomicBool,
+}
+
+struct Evidence {
+    /// The time of the newest evidence.
+    time: Instant,
+    /// Whether the first evidence sets `accepted_epoch`.
+    keeps_first_epoch: bool,
+    /// The epochs that [`EpochLease::accept_epoch`] has left, whose replies may still arrive.
+    ended_epochs: Vec<u64>,
 }
 
 impl EpochLease {
@@ -39,44 +54,78 @@ impl EpochLease {
             epoch: ANY_EPOCH.into(),
             base_time: now,
             expiry_micros: 0.into(),
-            evidence_time: now.into(),
-            pinned_epoch: OnceLock::new(),
+            evidence: Evidence { time: now, keeps_first_epoch: true, ended_epochs: Vec::new() }
+                .into(),
+            accepted_epoch: ANY_EPOCH.into(),
+            is_pinned: false.into(),
         }
     }
 
     /// Returns the epoch to name in a request.
     #[inline]
     pub fn get_epoch(&self) -> u64 {
-        self.pinned_epoch.get().copied().unwrap_or_else(|| self.epoch.load(Acquire))
+        self.get_accepted_epoch().unwrap_or_else(|| self.epoch.load(Acquire))
+    }
+
+    /// Returns the only epoch in which calls succeed, if there is one.
+    #[inline]
+    pub fn get_accepted_epoch(&self) -> Option<u64> {
+        Some(self.accepted_epoch.load(Acquire)).filter(|epoch| *epoch != ANY_EPOCH)
     }
 
     /// Returns whether a read that began at `start_time` may use [`Self::get_epoch`].
     #[inline]
     pub fn is_valid_at(&self, start_time: Instant) -> bool {
-        if let Some(&pinned_epoch) = self.pinned_epoch.get() {
-            return pinned_epoch == self.epoch.load(Acquire);
-        }
-        ((start_time - self.base_time).as_micros() as u64) < self.expiry_micros.load(Acquire)
+        let start_micros = (start_time - self.base_time).as_micros() as u64;
+        (self.is_pinned() || start_micros < self.expiry_micros.load(Acquire))
+            && self.check_pin().is_ok()
     }
 
     /// Takes the epoch that the replicas confirmed in answer to requests sent at `request_time`.
     pub fn confirm_epoch(&self, epoch: u64, request_time: Instant) {
-        let mut evidence_time = self.evidence_time.lock().expect("no holder panics");
-        if request_time >= *evidence_time && epoch != ANY_EPOCH {
-            *evidence_time = request_time;
-            self.epoch.store(epoch, Release);
+        let mut evidence = self.evidence.lock().expect("no holder panics");
+        if request_time >= evidence.time && epoch != ANY_EPOCH {
+            evidence.time = request_time;
+            self.store_epoch(&evidence, epoch);
             let expiry_micros = (request_time + EPOCH_LEASE - self.base_time).as_micros() as u64;
             self.expiry_micros.store(expiry_micros, Release);
         }
     }
 
-    /// Takes the epoch of a leader's reply, which may have been under way for any time.
-    pub fn observe_epoch(&self, epoch: u64, now: Instant) {
+    /// Takes the epoch of a leader's reply, which may have been under way for any time. It fails
+    /// unless calls succeed in that epoch.
+    pub fn observe_epoch(&self, epoch: u64, now: Instant) -> Result<(), ClientError> {
+        let mut evidence = self.evidence.lock().expect("no holder panics");
+        if evidence.ended_epochs.contains(&epoch) {
+            return compare_epochs(Some(epoch), self.get_epoch());
+        }
+        self.record_reply(&mut evidence, epoch, now);
+        self.check_pin()
+    }
+
+    /// Like [`Self::observe_epoch`], but first makes `epoch` the accepted one.
+    pub fn accept_epoch(&self, epoch: u64, now: Instant) {
+        let mut evidence = self.evidence.lock().expect("no holder panics");
+        self.record_reply(&mut evidence, epoch, now);
+        if let Some(previous) = self.get_accepted_epoch() {
+            evidence.ended_epochs.push(previous);
+            evidence.ended_epochs.retain(|ended| *ended != epoch);
+            self.accepted_epoch.store(epoch, Release);
+        }
+    }
+
+    fn record_reply(&self, evidence: &mut Evidence, epoch: u64, now: Instant) {
         if self.epoch.load(Acquire) != epoch {
-            let mut evidence_time = self.evidence_time.lock().expect("no holder panics");
-            *evidence_time = now.max(*evidence_time);
+            evidence.time = now.max(evidence.time);
             self.expiry_micros.store(0, Release);
-            self.epoch.store(epoch, Release);
+        }
+        self.store_epoch(evidence, epoch);
+    }
+
+    fn store_epoch(&self, evidence: &Evidence, epoch: u64) {
+        self.epoch.store(epoch, Release);
+        if evidence.keeps_first_epoch {
+            let _ = self.accepted_epoch.compare_exchange(ANY_EPOCH, epoch, AcqRel, Acquire);
         }
     }
 
@@ -85,23 +134,45 @@ impl EpochLease {
         let _ = self.epoch.compare_exchange(ANY_EPOCH, epoch, Release, Acquire);
     }
 
+    pub fn follow_epochs(&self) {
+        let mut evidence = self.evidence.lock().expect("no holder panics");
+        (evidence.keeps_first_epoch, evidence.ended_epochs) = (false, Vec::new());
+        self.is_pinned.store(false, Release);
+        self.accepted_epoch.store(ANY_EPOCH, Release);
+    }
+
     pub fn pin_epoch(&self) {
-        let _ = self.pinned_epoch.set(self.get_epoch());
+        let _evidence = self.evidence.lock().expect("no holder panics");
+        self.accepted_epoch.store(self.get_epoch(), Release);
+        self.is_pinned.store(true, Release);
     }
 
+    #[inline]
     pub fn is_pinned(&self) -> bool {
-        self.pinned_epoch.get().is_some()
+        self.is_pinned.load(Acquire)
     }
 
-    /// Fails if the log has left the pinned epoch.
+    /// Fails if the log has left the accepted epoch.
+    #[inline]
     pub fn check_pin(&self) -> Result<(), ClientError> {
-        let current_epoch = self.epoch.load(Acquire);
-        match self.pinned_epoch.get() {
-            Some(&pinned_epoch) if pinned_epoch != current_epoch => {
-                Err(ClientError::EpochEnded { pinned_epoch, current_epoch })
-            }
-            _ => Ok(()),
+        self.check_call_epoch(self.get_accepted_epoch())
+    }
+
+    /// Fails if the log has left `call_epoch`, the accepted epoch at the start of a call. That call's
+    /// arguments stay those of the old log, even if another thread has accepted the new one.
+    #[inline]
+    pub fn check_call_epoch(&self, call_epoch: Option<u64>) -> Result<(), ClientError> {
+        compare_epochs(call_epoch.or_else(|| self.get_accepted_epoch()), self.epoch.load(Acquire))
+    }
+}
+
+#[inline]
+fn compare_epochs(expected_epoch: Option<u64>, current_epoch: u64) -> Result<(), ClientError> {
+    match expected_epoch {
+        Some(pinned_epoch) if pinned_epoch != current_epoch => {
+            Err(ClientError::EpochEnded { pinned_epoch, current_epoch })
         }
+        _ => Ok(()),
     }
 }
 
@@ -126,10 +197,25 @@ mod tests {
     fn late_confirmation_does_not_restore_an_ended_epoch() {
         let start_time = Instant::now();
         let lease = EpochLease::new(start_time);
+        lease.follow_epochs();
         lease.confirm_epoch(7, start_time);
         assert!(lease.is_valid_at(start_time) && !lease.is_valid_at(start_time + EPOCH_LEASE));
-        lease.observe_epoch(8, start_time + EPOCH_LEASE / 2);
+        lease.observe_epoch(8, start_time + EPOCH_LEASE / 2).unwrap();
         lease.confirm_epoch(7, start_time + EPOCH_LEASE / 4);
         assert_eq!((lease.get_epoch(), lease.is_valid_at(start_time)), (8, false));
+    }
+
+    #[test]
+    fn late_reply_of_an_ended_epoch_fails_only_its_own_call() {
+        let now = Instant::now();
+        let lease = EpochLease::new(now);
+        lease.initialize_epoch(6);
+        lease.observe_epoch(7, now).unwrap();
+        let expected = Err(ClientError::EpochEnded { pinned_epoch: 7, current_epoch: 8 });
+        assert_eq!(lease.observe_epoch(8, now), expected);
+        lease.accept_epoch(8, now);
+        assert_eq!(lease.observe_epoch(7, now), expected);
+        assert_eq!(lease.check_call_epoch(Some(7)), expected);
+        assert_eq!((lease.check_pin(), lease.get_epoch()), (Ok(()), 8));
     }
 }

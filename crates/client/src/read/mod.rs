@@ -105,9 +105,9 @@ impl Client {
         read.run_in_one_epoch(|| read.fetch_pages(page_ids)).await
     }
 
-    /// Runs `read` at [`Self::get_saved_position`]. It starts again if a new epoch has begun
-    /// meanwhile, in whose log that position may be inside a batch, or if the position has become
-    /// too old within the client's timeout.
+    /// Runs `read` at [`Self::get_saved_position`]. It starts again if the client has entered a new
+    /// epoch meanwhile, in whose log that position may be inside a batch, or if the position has
+    /// become too old within the client's timeout.
     pub async fn read_at_saved_position<T, Call: Future<Output = Result<T, ClientError>>>(
         &self,
         read: impl Fn(Position) -> Call,
@@ -152,13 +152,17 @@ impl<'a> Read<'a> {
         }
     }
 
-    /// Repeats `attempt` until all its requests have named the same epoch.
+    /// Repeats `attempt` until all its requests have named the same epoch. Only a client that follows
+    /// epochs gets a result from a later one than at the start.
     async fn run_in_one_epoch<T, Attempt: Future<Output = Result<T, ClientError>>>(
         &self,
         attempt: impl Fn() -> Attempt,
     ) -> Result<T, ClientError> {
+        let epoch = &self.client.shared.log_service.knowledge.epoch;
+        let call_epoch = epoch.get_accepted_epoch();
         loop {
-            let output = attempt().await?;
+            let result = attempt().await;
+            let output = epoch.check_call_epoch(call_epoch).and(result)?;
             if !self.has_mixed_epochs.swap(false, Relaxed) {
                 return Ok(output);
             }

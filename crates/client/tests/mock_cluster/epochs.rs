@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use surgepage_client::{ClientError, LeaseId, PAGE_SIZE, PageId, Position, ServiceError};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{AcquireLease, ReleaseLease, Subscribe};
@@ -36,6 +37,7 @@ async fn pages_of_one_call_come_from_one_epoch() {
     for page_count in [2, 300] {
         let mut cluster = MockCluster::start().await;
         let (client, handle_request) = (cluster.client.clone(), create_read_handler(&cluster));
+        client.follow_epochs();
         let page_ids = Vec::from_iter((0..page_count).map(|block| PageId::new(1, block)));
         let read = client.get_pages(&page_ids, Position(100));
         let pages = cluster.run_with(read, handle_request).await.unwrap();
@@ -105,9 +107,52 @@ async fn pinned_subscription_fails_if_its_connection_enters_the_next_epoch() {
 async fn saved_position_is_not_read_in_the_next_epoch() {
     let mut cluster = MockCluster::start().await;
     let (client, handle_request) = (cluster.client.clone(), create_read_handler(&cluster));
+    client.follow_epochs();
     let page_ids = [0, 1].map(|block| PageId::new(1, block));
     let read = client.read_at_saved_position(|position| client.get_pages(&page_ids, position));
     for page in cluster.run_with(read, handle_request).await.unwrap() {
         assert_eq!(page.unwrap()[..2], [2, 200]);
     }
+}
+
+#[tokio::test]
+async fn client_fails_in_the_next_epoch_until_the_program_accepts_it() {
+    let mut cluster = MockCluster::start().await;
+    let (client, sibling) = (cluster.client.clone(), cluster.client.create_sibling());
+    let page_ids = [0, 1].map(|block| PageId::new(1, block));
+    let handle_request = create_read_handler(&cluster);
+    let read = client.get_pages(&page_ids, Position(100));
+    assert_eq!(cluster.run_with(read, handle_request).await, Err(EPOCH_ENDED));
+    for client in [&client, &sibling] {
+        assert_eq!(client.open_writer().await.err(), Some(EPOCH_ENDED));
+        assert_eq!(client.get_saved_position().await, Err(EPOCH_ENDED));
+        assert_eq!(client.get_file_size(page_ids[0].file, Position(0)).await, Err(EPOCH_ENDED));
+        assert_eq!(client.subscribe(Position(0)).read_batch().await, Err(EPOCH_ENDED));
+    }
+
+    sibling.accept_epoch().await.unwrap();
+    client.open_writer().await.unwrap();
+    let handle_request = create_read_handler(&cluster);
+    let page = cluster.run_with(client.get_page(page_ids[0], Position(100)), handle_request).await;
+    assert_eq!(page.unwrap().unwrap()[0], 2);
+}
+
+#[tokio::test]
+async fn first_writer_of_the_next_epoch_is_refused() {
+    let cluster = MockCluster::start().await;
+    cluster.client.get_saved_position().await.unwrap();
+    cluster.shard_map.lock().unwrap().epoch = 2;
+    assert_eq!(cluster.client.open_writer().await.err(), Some(EPOCH_ENDED));
+}
+
+#[tokio::test]
+async fn read_in_flight_fails_although_another_task_accepts_the_next_epoch() {
+    let mut cluster = MockCluster::start().await;
+    let (client, handle_request) = (cluster.client.clone(), create_read_handler(&cluster));
+    client.open_connections().await.unwrap();
+    let mut read = Box::pin(client.get_page(PageId::new(1, 0), Position(100)));
+    assert!((&mut read).now_or_never().is_none());
+    cluster.shard_map.lock().unwrap().epoch = 2;
+    client.accept_epoch().await.unwrap();
+    assert_eq!(cluster.run_with(read, handle_request).await, Err(EPOCH_ENDED));
 }

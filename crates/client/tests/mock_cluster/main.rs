@@ -168,8 +168,11 @@ async fn serve_connection(
             continue;
         }
         let (map, id) = (shard_map.lock().unwrap().clone(), frame.request_id);
-        let opened =
-            OpenedWriter { writer: Default::default(), log_end: Default::default(), epoch: 1 };
+        let opened = OpenedWriter {
+            writer: Default::default(),
+            log_end: Default::default(),
+            epoch: map.epoch,
+        };
         sender.send(|output| match &*frame.parse_json::<ControlCall>().unwrap().method {
             GetShardMap::METHOD => GetShardMap::encode_reply(output, id, &Ok(map)),
             GetShardMapVersion::METHOD => {
