@@ -72,9 +72,11 @@ pub trait RecordFormat: Send + Sync {
 pub enum LogTail {
     /// Nothing: the log is empty, and the cluster has no imported pages.
     Empty,
-    /// A batch without a state, or an import. The format must accept whatever can be valid.
+    /// A batch without a state, or an import. A format may refuse a batch that is valid only after
+    /// a certain tail, which the writer must then declare.
     Unknown,
-    /// The batch for which [`RecordFormat::split_next_batch`] returned this state.
+    /// The batch for which [`RecordFormat::split_next_batch`] returned this state, or any state
+    /// that a writer has declared in place of an unknown one.
     Known(TailState),
 }
 

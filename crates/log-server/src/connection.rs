@@ -18,10 +18,10 @@ use surgepage_protocol::control::leader_health::{
     ReportWriterPartition,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, ComputeLogChecksum, ConfirmAppend, FetchEntry, ForceTrust,
-    GetLineage, GetMinimumLeaseTag, GetReplicaStatus, GetSavedPosition, GetShardMap,
-    GetShardMapVersion, JoinRecovery, OfferShardMap, OpenWriter, ProbeReplicaMove, ReleaseLease,
-    SetReplicaAddress, Subscribe, Unsubscribe, VerifyEntries,
+    AcquireLease, CloseWriter, ComputeLogChecksum, ConfirmAppend, CreateLog, DeclareLogTail,
+    FetchEntry, ForceTrust, GetLineage, GetLoggedShardMap, GetMinimumLeaseTag, GetReplicaStatus,
+    GetSavedPosition, GetShardMap, GetShardMapVersion, JoinRecovery, OfferShardMap, OpenWriter,
+    ProbeReplicaMove, ReleaseLease, SetReplicaAddress, Subscribe, Unsubscribe, VerifyEntries,
 };
 use surgepage_protocol::control::multiplexing::{AcknowledgeFrames, EnableMultiplexing};
 use surgepage_protocol::control::node::InjectFault;
@@ -365,6 +365,15 @@ impl Session {
                     })
                 })
             }
+            CreateLog::METHOD => self.answer_call(request_id, call, |CreateLog { incarnation }| {
+                handle.step_replica(|driver| driver.replica.allow_log_creation(incarnation))
+            }),
+            GetLoggedShardMap::METHOD => {
+                let map = handle.inspect_replica(Replica::find_logged_shard_map);
+                let map =
+                    handle.run_blocking(|_| map.map(|map| map.decode_map()).transpose()).await;
+                self.answer_call(request_id, call, |GetLoggedShardMap {}| Ok(map?))
+            }
             GetLineage::METHOD => self.answer_call(request_id, call, |GetLineage {}| {
                 Ok(handle.inspect_replica(Replica::compute_end_lineage))
             }),
@@ -442,6 +451,7 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
         ReportProgress::METHOD => Request::ReportProgress(call.parse_params()?),
         GetSavedPosition::METHOD => Request::GetSavedPosition,
         ConfirmAppend::METHOD => Request::ConfirmAppend(call.parse_params()?),
+        DeclareLogTail::METHOD => Request::DeclareLogTail(call.parse_params()?),
         OpenWriter::METHOD => Request::OpenWriter(call.parse_params()?),
         CloseWriter::METHOD => Request::CloseWriter(call.parse_params()?),
         CancelOpenWriter::METHOD => Request::CancelOpenWriter(call.parse_params()?),

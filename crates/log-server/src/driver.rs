@@ -48,8 +48,6 @@ pub(crate) struct Driver {
     pub replica: Replica,
     pub peer_senders: BTreeMap<ReplicaId, FrameSender>,
     pub epoch_gate: EpochGate,
-    /// Whether messages to other replicas are dropped, as [`crate::witness`] decides.
-    pub is_muted: bool,
     pub sync_latency: LatencyHistogram,
     start_time: Instant,
     /// When the timer task wakes next.
@@ -65,7 +63,6 @@ impl Driver {
     pub fn new(replica: Replica, write_sender: mpsc::Sender<StorageWrite>) -> Self {
         Self {
             epoch_gate: EpochGate::new(&replica),
-            is_muted: false,
             replica,
             peer_senders: BTreeMap::new(),
             sync_latency: LatencyHistogram::default(),
@@ -105,7 +102,7 @@ impl Driver {
     fn send_messages(&mut self) -> Vec<(FrameSender, BytesMut)> {
         let mut notifications = Vec::new();
         for (peer, message) in self.output.messages.drain(..) {
-            let sender = self.peer_senders.get(&peer).filter(|_| !self.is_muted);
+            let sender = self.peer_senders.get(&peer);
             let Some(sender) =
                 sender.filter(|sender| sender.get_queued_bytes() < MAX_PEER_QUEUE_BYTES)
             else {

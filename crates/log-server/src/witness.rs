@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use surgepage_config::{ClusterConfig, PUBLIC_MODE, write_text};
-use surgepage_log::Replica;
+use surgepage_log::{LogCreation, Replica};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -20,6 +20,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 const MISSING_LOG_PROBLEM: &str = "log_missing";
+const UNCREATED_LOG_PROBLEM: &str = "log_not_created";
 const WRITE_PROBLEM: &str = "witness_unwritable";
 
 /// Returns the path of the file by which the replica `id` knows that the cluster has a log.
@@ -34,15 +35,31 @@ fn get_copy_path(handle: &LogHandle, path: &Path) -> Option<PathBuf> {
     Some(handle.get_config().witness_copy_directory.as_ref()?.join(path.file_name()?))
 }
 
-/// Copies the witness at `path`. It blocks. The directory may be read-only, so a failure is only logged.
-fn write_copy(handle: &LogHandle, path: &Path) {
-    let text = describe_log(handle);
-    if let Some(path) = get_copy_path(handle, path)
-        && !std::fs::read(&path).is_ok_and(|contents| contents == text.as_bytes())
-        && let Err(error) = write_text(&path, &text, PUBLIC_MODE)
-    {
-        tracing::info!(?path, %error, "the witness has no copy beside the configuration file");
+fn add_path_to_error(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn read_witness(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(|error| add_path_to_error(path, error)),
     }
+}
+
+/// Writes the witness at `path` and its copy, where they differ from the log. It blocks.
+fn write_witnesses(handle: &LogHandle, path: &Path) -> io::Result<()> {
+    let text = describe_log(handle);
+    let write_file = |path: &Path| match read_witness(path)? {
+        Some(contents) if contents == text.as_bytes() => Ok(()),
+        _ => write_text(path, &text, PUBLIC_MODE).map_err(|error| add_path_to_error(path, error)),
+    };
+    let copy_result = get_copy_path(handle, path).map_or(Ok(()), |path| write_file(&path));
+    write_file(path)?;
+    // Without that copy, a read-only directory lets no log begin by itself.
+    copy_result.or_else(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+        _ => Err(error),
+    })
 }
 
 fn describe_missing_log(witness_path: &Path) -> String {
@@ -54,56 +71,50 @@ fn describe_missing_log(witness_path: &Path) -> String {
     )
 }
 
-/// Checks the log against the witness, and has it written. Call it before the replica's first step.
+/// Returns what the witness at `path` allows an empty replica, and the problem if it allows no log.
+fn inspect_witness(path: &Path) -> io::Result<(LogCreation, Option<Problem>)> {
+    let create_problem = |kind, cause| Some(Problem::new(kind, Impact::WritesStopped, cause));
+    if read_witness(path)?.is_some() {
+        let problem = create_problem(MISSING_LOG_PROBLEM, describe_missing_log(path));
+        return Ok((LogCreation::Refused, problem));
+    }
+    let Err(error) = check_writable(path) else { return Ok((LogCreation::Allowed, None)) };
+    let cause = format!(
+        "every log replica is empty, and this one cannot tell whether the cluster has a log, because \
+         it cannot write {}: {error}. For a first start, run `surgepage log create`. Otherwise \
+         mount the replicas' disks",
+        path.display()
+    );
+    Ok((LogCreation::NeedsOperator, create_problem(UNCREATED_LOG_PROBLEM, cause)))
+}
+
+/// Checks the log against the witnesses, and has them written. Call it before the replica's first step.
 pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
     let Some(path) = get_witness_path(handle.get_config(), handle.get_id()) else { return Ok(()) };
-    let contents = match std::fs::read(&path) {
-        Ok(contents) => Some(contents),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", path.display())))?,
+    let build_refusal = |reason| {
+        Err(LogServerError::Damaged { path: handle.0.disk.directory.get_path().to_owned(), reason })
     };
-    let is_empty = handle.inspect_replica(|replica| replica.get_log().get_end().index == 0);
-    let missing_log_cause = match contents {
-        Some(contents) if contents == describe_log(handle).as_bytes() => {
-            write_copy(handle, &path);
-            return Ok(());
+    if handle.inspect_replica(is_log_empty) {
+        let mut findings = vec![inspect_witness(&path)?];
+        findings
+            .extend(get_copy_path(handle, &path).map(|path| inspect_witness(&path)).transpose()?);
+        if let Some((creation, Some(problem))) = findings.into_iter().max_by_key(|entry| entry.0) {
+            if creation == LogCreation::Refused && handle.0.peer_addresses.is_empty() {
+                return build_refusal(problem.cause);
+            }
+            handle.step_replica(|driver| driver.replica.set_log_creation(creation));
+            tokio::spawn(report_missing_log(handle.clone(), problem));
         }
-        Some(_) => Some(describe_missing_log(&path)),
-        // The absence of a witness that could not have been written proves nothing.
-        None if is_empty => check_writable(&path).err().map(|error| {
-            format!(
-                "this replica cannot tell whether the cluster has a log, because it cannot write \
-                 {}: {error}. Mount the replicas' disks, or for a first start, give `log-server \
-                 --witness-dir` a writable directory outside the data disk",
-                path.display()
-            )
-        }),
-        None => None,
-    };
-    let missing_log_cause = missing_log_cause.or_else(|| {
-        let copy_path = get_copy_path(handle, &path).filter(|path| is_empty && path.exists())?;
-        Some(describe_missing_log(&copy_path))
-    });
-    if let Some(reason) = missing_log_cause.clone()
-        && (!is_empty || handle.get_config().log_replicas.len() == 1)
-    {
-        let path = handle.0.disk.directory.get_path().to_owned();
-        return Err(LogServerError::Damaged { path, reason });
+    } else if read_witness(&path)?.is_some_and(|text| text != describe_log(handle).as_bytes()) {
+        return build_refusal(describe_missing_log(&path));
     }
-    handle.step_replica(|driver| {
-        // A first leader needs the vote of every replica.
-        driver.is_muted = missing_log_cause.is_some();
-        driver.epoch_gate.is_witness_pending = true;
-    });
-    let handle = handle.clone();
-    tokio::spawn(async move {
-        if let Some(cause) = missing_log_cause {
-            wait_for_peer_log(&handle, &cause).await;
-            handle.step_replica(|driver| driver.is_muted = false);
-        }
-        write_witness(&handle, path).await
-    });
+    handle.step_replica(|driver| driver.epoch_gate.is_witness_pending = true);
+    tokio::spawn(maintain_witnesses(handle.clone(), path));
     Ok(())
+}
+
+fn is_log_empty(replica: &Replica) -> bool {
+    replica.get_log().get_end().index == 0
 }
 
 fn check_writable(witness_path: &Path) -> io::Result<()> {
@@ -116,50 +127,44 @@ fn describe_log(handle: &LogHandle) -> String {
     format!("first_epoch = {first_epoch}\n")
 }
 
-/// Returns once another replica has a log. It reports `cause` while every replica is empty.
-async fn wait_for_peer_log(handle: &LogHandle, cause: &str) {
+/// Reports `problem` while every replica is empty, and this one may begin no log.
+async fn report_missing_log(handle: LogHandle, problem: Problem) {
     let problems = &handle.0.disk_problems;
-    loop {
-        let mut calls = JoinSet::from_iter(handle.0.peer_addresses.keys().map(|&peer| {
+    while handle.inspect_replica(|replica| {
+        is_log_empty(replica) && replica.get_log_creation() != LogCreation::Allowed
+    }) {
+        let calls = JoinSet::from_iter(handle.0.peer_addresses.keys().map(|&peer| {
             let client = handle.0.client.with_timeout(PEER_TIMEOUT);
             async move { client.call_replica(peer, &GetReplicaStatus {}).await }
         }));
-        let mut empty_count = 0;
-        while let Some(reply) = calls.join_next().await {
-            match reply {
-                Ok(Ok(status)) if status.last_index > 0 => {
-                    return problems.clear_problem(MISSING_LOG_PROBLEM);
-                }
-                Ok(Ok(_)) => empty_count += 1,
-                _ => {}
-            }
+        let statuses = Vec::from_iter(calls.join_all().await.into_iter().flatten());
+        if statuses.iter().any(|status| status.last_index > 0) {
+            break;
         }
-        if empty_count == handle.0.peer_addresses.len() {
-            problems.set_problem(Problem::new(MISSING_LOG_PROBLEM, Impact::WritesStopped, cause));
+        if statuses.len() == handle.0.peer_addresses.len() {
+            problems.set_problem(problem.clone());
         }
         sleep(5 * POLL_INTERVAL).await;
     }
+    problems.clear_problem(&problem.kind);
 }
 
-/// Writes the witness when the first writer opens, since the log has nothing to lose before that.
-async fn write_witness(handle: &LogHandle, path: PathBuf) {
+/// Writes the witnesses when the first writer opens, since the log has nothing to lose before that.
+async fn maintain_witnesses(handle: LogHandle, path: PathBuf) {
     while handle.inspect_replica(Replica::is_log_unused) {
         sleep(POLL_INTERVAL).await;
     }
-    let (node, target) = (handle.clone(), path.clone());
-    handle.run_blocking(move |_| write_copy(&node, &target)).await;
     loop {
-        let (target, text) = (path.clone(), describe_log(handle));
-        let result = handle.run_blocking(move |_| write_text(&target, &text, PUBLIC_MODE)).await;
+        let (node, path) = (handle.clone(), path.clone());
+        let result = handle.run_blocking(move |_| write_witnesses(&node, &path)).await;
         handle.step_replica(|driver| {
             driver.epoch_gate.is_witness_pending = false;
             driver.epoch_gate.open_for_epoch(driver.epoch_gate.open_epoch);
         });
         let Err(error) = result else { return handle.0.disk_problems.clear_problem(WRITE_PROBLEM) };
         let cause = format!(
-            "cannot write {}, which guards against a start on unmounted disks: {error}; give \
-             `log-server --witness-dir` a writable directory outside the data disk",
-            path.display()
+            "cannot write the witness, which guards against a start on unmounted disks: {error}; \
+             give `log-server --witness-dir` a writable directory outside the data disk"
         );
         handle.0.disk_problems.set_problem(Problem::new(WRITE_PROBLEM, Impact::Degraded, cause));
         sleep(WRITE_RETRY_DELAY).await;

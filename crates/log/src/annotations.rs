@@ -35,6 +35,7 @@ pub(crate) enum Annotation {
     EndedKey(u64),
     Silence(WriterSilence),
     UnprovenTerm(u64),
+    LossEvidence(String),
     TruncationEnd(Position),
     TrimPosition(Position),
     MemoryHeadroom(u64),
@@ -67,6 +68,13 @@ pub(crate) struct Annotations {
     pub last_version_1_lease: u64,
     /// The last term whose leader no proven majority has elected, so that it may have lacked records.
     pub unproven_term: u64,
+    /// The newest ranges of writer ids that the log has passed without opening them. A lost
+    /// continuation of the log may have.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub skipped_writer_ids: VecDeque<std::ops::Range<WriterId>>,
+    /// What has shown that this epoch has lost saved records.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loss_evidence: Option<String>,
     pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
     /// The end of the last batch that was exempt from pushback because of its truncation.
     pub truncation_end: Position,
@@ -126,6 +134,7 @@ impl Annotations {
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
             Annotation::Silence(silence) => self.silence = silence,
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
+            Annotation::LossEvidence(evidence) => self.loss_evidence = Some(evidence),
             Annotation::TruncationEnd(position) => self.truncation_end = position,
             Annotation::MemoryHeadroom(byte_count) => self.memory_headroom = Some(byte_count),
             Annotation::Tail(end, state) => self.tail = Some((end, state)),

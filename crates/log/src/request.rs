@@ -7,7 +7,8 @@ use surgepage_protocol::control::holders::{
     CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, ConfirmAppend, OpenWriter, OpenedWriter, ReleaseLease, SavedPosition,
+    AcquireLease, CloseWriter, ConfirmAppend, DeclareLogTail, OpenWriter, OpenedWriter,
+    ReleaseLease, SavedPosition,
 };
 use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
@@ -26,6 +27,7 @@ pub struct RequestToken(pub u64);
 pub enum Request {
     Append(Append),
     ConfirmAppend(ConfirmAppend),
+    DeclareLogTail(DeclareLogTail),
     OpenWriter(WithHolder<OpenWriter>),
     CancelOpenWriter(CancelOpenWriter),
     RenewWriter(RenewWriter),

@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::holders::{WriterEntry, WriterMode};
+use surgepage_protocol::control::log::BatchId;
 use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
@@ -24,6 +25,9 @@ use crate::shard_map::EncodedShardMap;
 
 /// How many sessions the table holds. Opening another expires the least recently used one.
 pub const MAX_SESSIONS: usize = 4096;
+
+/// Each term that opens a session adds one such range.
+const MAX_SKIPPED_ID_RANGES: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Session {
@@ -209,6 +213,20 @@ impl LogState {
         })
     }
 
+    /// Returns whether this log is known not to hold the batch `id` that ends at `end`. It knows
+    /// nothing of a session that it has closed.
+    pub(crate) fn lacks_batch(&self, id: BatchId, end: Position) -> bool {
+        let Some(session) = self.sessions.get(&id.writer) else {
+            let skipped_ids = &self.get_annotations().skipped_writer_ids;
+            return id.writer > self.last_writer
+                || skipped_ids.iter().any(|range| range.contains(&id.writer));
+        };
+        session.last_sequence.checked_sub(id.sequence).is_none_or(|age| {
+            let result = session.recent_results.iter().rev().nth(age as usize);
+            result.is_some_and(|appended| appended.end != end)
+        })
+    }
+
     /// Returns whether `append` resends a recent batch that has no checksum.
     pub(crate) fn is_unverifiable_resend(&self, &Append { writer, sequence, .. }: &Append) -> bool {
         matches!(self.check_sequence(writer, sequence), Ok(Some(_)))
@@ -314,6 +332,7 @@ impl LogState {
                     self.json.annotations.applied = self.json.annotations.applied.min(start);
                     // Emptied page servers may need all of the surviving log.
                     self.json.annotations.trim_position = Position(0);
+                    self.json.annotations.loss_evidence = None;
                     self.json.annotations.tail.take_if(|(end, _)| *end != start);
                 }
                 let Annotations { writers, leases, batch_checksums, truncation_end, .. } =
@@ -351,6 +370,12 @@ impl LogState {
         self.session_use_count += 1;
         let session = Session { last_use: self.session_use_count, ..Session::default() };
         self.sessions.insert(writer, session);
+        let Annotations { unproven_term, skipped_writer_ids, .. } = &mut self.json.annotations;
+        let skipped_ids = WriterId(self.last_writer.0 + 1)..writer;
+        if *unproven_term > 0 && !skipped_ids.is_empty() {
+            skipped_writer_ids.truncate(MAX_SKIPPED_ID_RANGES - 1);
+            skipped_writer_ids.push_front(skipped_ids);
+        }
         self.last_writer = writer;
         if is_exclusive {
             self.exclusive_writer = writer;

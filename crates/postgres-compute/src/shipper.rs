@@ -7,10 +7,12 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, BytesMut};
-use surgepage_client::{Client, PendingAppend, Writer};
+use surgepage_client::{Client, ClientError, PendingAppend, Writer};
 use surgepage_format::Position;
 use surgepage_postgres::large_record::{MAX_PART_BYTES, encode_parts};
-use surgepage_postgres::{WalCutter, WalIdentity};
+use surgepage_postgres::{WalCutter, WalIdentity, create_padding_tail};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::log::DeclareLogTail;
 use surgepage_protocol::message::MAX_BATCH_BYTES;
 
 use crate::error::Result;
@@ -31,12 +33,16 @@ struct WalPrefix {
 }
 
 pub struct WalShipper {
+    client: Client,
     writer: Writer,
     cutter: WalCutter,
     identity: WalIdentity,
     /// Each has the prefix that it completes. The writer's window bounds the unfinished ones.
     pending_appends: VecDeque<(PendingAppend, WalPrefix)>,
     saved: WalPrefix,
+    /// Whether the caller has found that the previous writer's WAL can end in the padding after a
+    /// segment switch. The log does not know that after an import or a forced recovery.
+    pub may_start_in_padding: bool,
     /// The WAL so far, for as long as its `wal_level` is `minimal`.
     pub minimal_wal: WalSummary,
 }
@@ -54,11 +60,13 @@ impl WalShipper {
         let cutter = WalCutter::new(identity, saved);
         let saved = WalPrefix { record_end: saved, identifying_record: None };
         Ok(Self {
+            client: client.clone(),
             writer,
             cutter,
             identity,
             pending_appends: VecDeque::new(),
             saved,
+            may_start_in_padding: false,
             minimal_wal: WalSummary::default(),
         })
     }
@@ -88,10 +96,20 @@ impl WalShipper {
     }
 
     /// Refuses zeros as the next WAL if `saved_wal`, which has cut the log's last records, shows that
-    /// they are no padding. The log cannot know that if it lacks the previous batch.
+    /// they are no padding.
     pub fn inherit_padding_state(&mut self, saved_wal: &WalCutter) {
         if saved_wal.get_position() == self.cutter.get_position() && !saved_wal.allows_padding() {
             self.cutter.forbid_padding();
+        }
+        self.may_start_in_padding = self.cutter.allows_padding();
+    }
+
+    async fn declare_padding(&self, position: Position) -> Result<()> {
+        let (writer, state) = (self.writer.get_id(), create_padding_tail(self.identity, position));
+        match self.client.call_leader(&DeclareLogTail { writer, position, state }).await {
+            // A leader of 0.2.0 lacks the method, and accepts the padding without it.
+            Err(ClientError::Service(ServiceError::Invalid { .. })) => Ok(()),
+            result => Ok(result?),
         }
     }
 
@@ -109,6 +127,12 @@ impl WalShipper {
             let batch_bytes = self.cutter.cut_batch(wal, BATCH_BYTES)?;
             if batch_bytes == 0 {
                 return Ok(());
+            }
+            if self.may_start_in_padding
+                && start == self.get_initial_log_end()
+                && wal.starts_with(&[0; 8])
+            {
+                self.declare_padding(start).await?;
             }
             let mut batch = wal.split_to(batch_bytes);
             // The log itself refuses a change to that level.

@@ -19,6 +19,7 @@ pub mod wal;
 pub use import::encode_import_record;
 pub use page::checksum::compute_page_checksum;
 pub use relation::{Fork, RelationFile, SEGMENT_BLOCKS};
+pub use split::create_padding_tail;
 use surgepage_format::{
     LogTail, Page, PageId, Position, RecordError, RecordFormat, RecordSink, RecordTraits,
     RedoError, TailState,

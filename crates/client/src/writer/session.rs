@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use surgepage_format::Position;
 use surgepage_protocol::control::holders::RenewWriter;
-use surgepage_protocol::control::log::{CloseWriter, ConfirmAppend, SavedPosition};
+use surgepage_protocol::control::log::{BatchId, CloseWriter, ConfirmAppend, SavedPosition};
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::Appended;
 use surgepage_protocol::{ServiceError, WriterId};
@@ -67,10 +67,10 @@ async fn send_renewals(client: Client, writer: WriterId) {
 
 /// Shows the leader each new value of `acknowledged`, in case the replicas have returned with older
 /// disks. It runs until the sender is dropped.
-async fn confirm_appends(client: Client, mut acknowledged: watch::Receiver<SavedPosition>) {
+async fn confirm_appends(client: Client, mut acknowledged: watch::Receiver<ConfirmAppend>) {
     let client = client.with_timeout(MIN_SILENCE_TIMEOUT);
     while acknowledged.changed().await.is_ok() {
-        let request = ConfirmAppend(*acknowledged.borrow_and_update());
+        let request = *acknowledged.borrow_and_update();
         if client.call_leader(&request).await.is_err_and(|error| error.is_retryable()) {
             sleep(RENEWAL_INTERVAL).await;
             acknowledged.mark_changed();
@@ -93,10 +93,10 @@ pub(super) struct Session {
     state: Arc<SharedState>,
     window: Window<OutcomeSender>,
     silence_timeout: Duration,
-    /// The end of the last acknowledged batch.
-    acknowledged_end: Position,
-    /// That position when the last connection ended.
-    position_to_confirm: watch::Sender<SavedPosition>,
+    /// The sequence number and the end of the last acknowledged batch.
+    last_acknowledged: Option<(u64, Position)>,
+    /// That batch when the last connection ended.
+    append_to_confirm: watch::Sender<ConfirmAppend>,
 }
 
 impl Session {
@@ -115,8 +115,11 @@ impl Session {
             submissions,
             state,
             window,
-            acknowledged_end: position,
-            position_to_confirm: watch::Sender::new(SavedPosition { position, epoch }),
+            last_acknowledged: None,
+            append_to_confirm: watch::Sender::new(ConfirmAppend {
+                acknowledged: SavedPosition { position, epoch },
+                batch: None,
+            }),
             silence_timeout: MIN_SILENCE_TIMEOUT,
         }
     }
@@ -138,7 +141,7 @@ impl Session {
         tokio::select! {
             biased;
             () = send_renewals(self.client.clone(), self.writer), if is_exclusive => {}
-            () = confirm_appends(self.client.clone(), self.position_to_confirm.subscribe()) => {}
+            () = confirm_appends(self.client.clone(), self.append_to_confirm.subscribe()) => {}
             () = self.save_all_batches() => {}
             () = close_timeout => {}
         }
@@ -160,9 +163,11 @@ impl Session {
             let leader_index = log_service.get_leader_index();
             let result = self.exchange_with_replica(&log_service, leader_index).await;
             self.window.handle_connection_loss();
-            if self.acknowledged_end > Position(0) {
-                self.position_to_confirm
-                    .send_modify(|saved| saved.position = self.acknowledged_end);
+            if let Some((sequence, end)) = self.last_acknowledged {
+                self.append_to_confirm.send_modify(|request| {
+                    request.acknowledged.position = end;
+                    request.batch = Some(BatchId { writer: self.writer, sequence });
+                });
             }
             if let Err(error) = result {
                 tracing::debug!(writer = %self.writer, %error, "looking for the log leader");
@@ -272,7 +277,8 @@ impl Session {
             _ => Err(frame.parse_json()?),
         };
         if let Ok(appended) = &reply {
-            self.acknowledged_end = self.acknowledged_end.max(appended.end);
+            self.last_acknowledged =
+                self.last_acknowledged.max(Some((frame.request_id, appended.end)));
         }
         if let Err(ServiceError::Pushback { .. }) = reply {
             self.state.pushback_count.fetch_add(1, Relaxed);

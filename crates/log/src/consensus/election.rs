@@ -12,6 +12,7 @@ use super::message::Body;
 use super::quorum::proves_log_is_empty;
 use super::{Consensus, ELECTION_JITTER, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, Role};
 use crate::entry::LogPoint;
+use crate::replica::LogCreation;
 use crate::storage::VoteRecord;
 
 /// How long the other followers get to notice that the leader's connections have closed.
@@ -64,7 +65,7 @@ impl Consensus {
     }
 
     fn start_election_skipping_terms(&mut self, is_pre_vote: bool, skipped_term_count: u64) {
-        if self.is_stopping {
+        if self.is_stopping || !self.may_elect_log(self.log.get_end()) {
             return;
         }
         if is_pre_vote {
@@ -103,6 +104,11 @@ impl Consensus {
         self.handle_vote_reply(self.id, self.incarnation, self.vote.trust, election_id, true);
     }
 
+    /// A leader whose log is empty begins a new one.
+    fn may_elect_log(&self, candidate_end: LogPoint) -> bool {
+        candidate_end.index > 0 || self.log_creation == LogCreation::Allowed
+    }
+
     /// Returns whether to grant a request of the current term, and records a granted vote.
     pub(super) fn decide_vote(
         &mut self,
@@ -114,6 +120,9 @@ impl Consensus {
         if (candidate_end.term, candidate_end.index) < (log_end.term, log_end.index)
             && !PlantedBug::VoteForShorterLog.is_active()
         {
+            return false;
+        }
+        if !self.may_elect_log(candidate_end) {
             return false;
         }
         if is_pre_vote {

@@ -30,6 +30,7 @@ pub use self::peer::EntryRead;
 pub use self::proof::DiskProof;
 use self::proof::MessageProofs;
 use crate::local_log::LocalLog;
+use crate::replica::LogCreation;
 use crate::storage::{RecoveredLog, VoteRecord};
 use crate::{Limits, Output};
 
@@ -85,6 +86,7 @@ pub(crate) struct Consensus {
     pub is_stopping: bool,
     /// Whether a majority of proven disks voted in the last election that this replica won.
     pub has_proven_voters: bool,
+    pub log_creation: LogCreation,
     now: Duration,
     election_deadline: Duration,
     /// How many votes this replica has cast since it last knew a leader.
@@ -125,6 +127,7 @@ impl Consensus {
             has_space: true,
             is_stopping: false,
             has_proven_voters: false,
+            log_creation: LogCreation::Allowed,
             now: Duration::ZERO,
             election_deadline: Duration::ZERO,
             vote_count: 0,

@@ -3,6 +3,7 @@
 //! Call [`Replica::poll_output`] after each group of inputs.
 
 mod health;
+mod log_creation;
 mod relocation;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
 
+pub use self::log_creation::LogCreation;
 pub(crate) use self::relocation::find_configured_address;
 use crate::consensus::{Consensus, TERMS_PER_EPOCH};
 use crate::entry::Entry;
@@ -352,6 +354,12 @@ impl Replica {
     /// Returns the lineage of the whole log, uncommitted entries included.
     pub fn compute_end_lineage(&self) -> Lineage {
         self.get_log().compute_end_state().get_lineage().clone()
+    }
+
+    /// Returns the last shard map in the log, which may be uncommitted or outdated.
+    pub fn find_logged_shard_map(&self) -> Option<EncodedShardMap> {
+        let state = self.get_log().compute_end_state();
+        Some(state.get_shard_map().clone()).filter(|map| map.get_id().version > 0)
     }
 
     /// Returns the committed shard map.

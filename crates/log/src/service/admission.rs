@@ -14,6 +14,7 @@ use surgepage_controller::pushback::{
 use surgepage_format::{
     LogTail, PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
+use surgepage_protocol::control::log::DeclareLogTail;
 use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::{ServiceError, WriterId};
 
@@ -402,6 +403,21 @@ impl AppendAdmission {
         self.shares.record_batch(now, writer, append.batch.len() as u64, &proposer.state);
         Ok(Appended { start, end: batch.get_end() })
     }
+}
+
+/// Takes a writer's statement of the tail, if the log ends at its position and has no state for that.
+pub(super) fn declare_log_tail(
+    DeclareLogTail { writer, position, state }: DeclareLogTail,
+    proposer: &mut Proposer,
+) -> Result<(), ServiceError> {
+    if !proposer.state.may_append(writer) {
+        return Err(ServiceError::Fenced { reason: format!("session {writer} may not append") });
+    }
+    let known_end = proposer.state.get_annotations().tail.map(|(end, _)| end);
+    if position == proposer.get_log_end() && known_end != Some(position) {
+        proposer.propose_control(ControlCommand::Annotate(Annotation::Tail(position, state)));
+    }
+    Ok(())
 }
 
 /// Returns the position at which `append` is parsed before its admission.

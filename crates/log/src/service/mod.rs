@@ -278,8 +278,11 @@ impl LeaderService {
             }
             Request::ReportProgress(report) => return Some(self.handle_report(report, consensus)),
             Request::ConfirmAppend(request) => {
-                let result = self.confirm_append(consensus.get_time(), request.0);
+                let result = self.confirm_append(consensus.get_time(), request);
                 return Some(result.map(|()| Response::Done));
+            }
+            Request::DeclareLogTail(request) => {
+                admission::declare_log_tail(request, &mut self.proposer).map(|()| Response::Done)
             }
             Request::GetSavedPosition => Ok(Response::SavedPosition(SavedPosition {
                 position: self.proposer.get_log_end(),
@@ -361,6 +364,7 @@ impl LeaderService {
         self.admission.shares.handle_tick(now, &self.proposer.state);
         self.admission.oversized_batches.remove_expired_batches(now);
         self.track_commit_progress(consensus);
+        self.compare_follower_history(consensus);
         self.sample_warnings(now, consensus.log.get_commit().position);
         if now >= self.next_retention_time && self.is_active(consensus) {
             self.next_retention_time = now + RETENTION_INTERVAL;
@@ -521,6 +525,7 @@ impl LeaderService {
             self.ignored_workers.add_report(now, worker, problem);
             return Ok(Response::Progress(self.admission.limiter.build_reply(saved)));
         }
+        self.compare_worker_history(&report);
         if report.received > log_end {
             let cause = format!(
                 "{worker} has received position {}, but the log of this leader ends at {log_end}; \

@@ -2,6 +2,8 @@
 
 mod clients;
 mod cluster_version;
+mod log_creation;
+mod lost_log;
 mod oversized_batches;
 mod sessions;
 

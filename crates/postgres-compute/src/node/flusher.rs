@@ -108,6 +108,7 @@ impl LocalWalWriter {
                 Lsn(log_end)
             );
         }
+        self.shipper.may_start_in_padding = recovery_end > log_end;
         // A read node's recycled file has old WAL in place of the padding that it never received.
         self.directory.write_at(log_end, &vec![0; recovery_end.bytes_since(log_end) as usize])
     }

@@ -6,7 +6,7 @@ use surgepage_format::{LogTail, Position, TailState};
 
 use crate::bytes::Fields;
 use crate::wal::{
-    Lsn, MIN_SEGMENT_BYTES, RecordType, WAL_PAGE_BYTES, WalError, find_segment_size,
+    Lsn, MIN_SEGMENT_BYTES, RecordType, WAL_PAGE_BYTES, WalError, WalIdentity, find_segment_size,
     get_page_header_length, is_record_abandoned,
 };
 
@@ -30,6 +30,15 @@ pub(crate) struct Continuity {
     phase: Phase,
     /// `wal_segment_size`, once a page header has stated it.
     segment_bytes: Option<u64>,
+}
+
+/// Returns the state of WAL that ends at `end`, in the padding after a segment switch. A writer
+/// declares it if the log does not know the WAL before its first batch.
+pub fn create_padding_tail(identity: WalIdentity, end: Position) -> TailState {
+    // If zeros replace records, the next one links back into them.
+    let previous_record = 0..=end.0.saturating_sub(1);
+    let segment_bytes = Some(identity.segment_bytes.into());
+    Continuity { previous_record, phase: Phase::InPadding(end), segment_bytes }.encode_state()
 }
 
 impl Continuity {
@@ -95,13 +104,13 @@ impl Continuity {
         range: Range<Position>,
         ends_batch: bool,
     ) -> Result<(), WalError> {
-        if self.phase == Phase::Unknown && range.start.0.is_multiple_of(WAL_PAGE_BYTES) {
-            // If the zeros have replaced records, the next one links back into them.
-            self.previous_record = 0..=range.start.0.saturating_sub(1);
-            self.phase = Phase::InPadding(range.start);
+        if self.phase == Phase::Unknown {
+            let reason = "zeros instead of a record; if they are the padding after a segment switch, \
+                          call declare_log_tail first";
+            return Err(WalError::corrupt(range.start, reason));
         }
         let is_padding = matches!(self.phase, Phase::InPadding(position)
-            if self.segment_bytes.is_none_or(|size| range.end.0 <= position.0.next_multiple_of(size)));
+            if self.segment_bytes.is_none_or(|size| range.end.0.div_ceil(size) <= position.0.div_ceil(size)));
         let alignment = if ends_batch { WAL_PAGE_BYTES } else { MIN_SEGMENT_BYTES };
         if !is_padding || !range.end.0.is_multiple_of(alignment) {
             return Err(WalError::corrupt(range.start, "zeros instead of a record"));

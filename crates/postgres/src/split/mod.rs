@@ -13,6 +13,7 @@ use arrayvec::ArrayVec;
 use surgepage_format::{MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordSink};
 
 pub(crate) use self::continuity::Continuity;
+pub use self::continuity::create_padding_tail;
 use crate::Fork;
 use crate::bytes::{Fields, InvalidField, check_field};
 use crate::import::{IMPORT_MARKER, decode_import_record};

@@ -136,13 +136,20 @@ fn batch_that_does_not_continue_the_previous_one_is_refused() {
     let refusal = get_last_refusal(LogTail::Empty, &builder.bytes, &[2 * 8192]);
     assert!(refusal.contains("a record in the padding"), "{refusal}");
 
-    // Without a state, only the next record shows that zeros were no padding.
+    // After a false declaration, the next record shows that the zeros were no padding.
     let mut builder = build_messages([100]);
     builder.bytes.resize(1 << 20, 0);
     builder.push_main_data(LOGICAL_MESSAGE, 0, b"after the zeros");
     builder.bytes[..8192].fill(0);
-    let refusal = get_last_refusal(LogTail::Unknown, &builder.bytes, &[1 << 20]);
-    assert!(refusal.contains("does not link back"), "{refusal}");
+    let refusal = get_last_refusal(LogTail::Unknown, &builder.bytes[..1 << 20], &[]);
+    assert!(refusal.contains("zeros instead"), "{refusal}");
+    let tail = LogTail::Known(surgepage_postgres::create_padding_tail(IDENTITY, START + 8192));
+    let tail = append_batch(tail, START + 8192, &builder.bytes[8192..1 << 20]).unwrap();
+    let mut builder = build_messages([8192, 100]);
+    builder.bytes.resize(1 << 20, 0);
+    builder.push_main_data(LOGICAL_MESSAGE, 0, b"after the zeros");
+    let error = append_batch(tail, START + (1 << 20), &builder.bytes[1 << 20..]).unwrap_err();
+    assert!(error.reason.contains("does not link back"), "{error}");
 }
 
 #[test]
@@ -193,11 +200,14 @@ fn cuts_valid_batches_from_any_chunks_and_resumes_after_each() {
             let (start, available) = (cutter.get_position(), &builder.bytes[offset..end]);
             let length = cutter.cut_batch(available, random.usize(..20_000)).unwrap();
             tail = append_batch(tail, start, &available[..length]).unwrap();
-            // A leader of an earlier release leaves no state.
-            if random.u8(..8) == 0 {
-                tail = LogTail::Unknown;
-            }
             offset += length;
+            // After a forced recovery the state can be unknown, and the writer declares padding.
+            if random.u8(..8) == 0 {
+                let state =
+                    surgepage_postgres::create_padding_tail(IDENTITY, cutter.get_position());
+                let is_padding = builder.bytes[offset..].starts_with(&[0; 8]);
+                tail = if is_padding { LogTail::Known(state) } else { LogTail::Unknown };
+            }
             if random.bool() {
                 cutter = WalCutter::new(IDENTITY, START + offset as u64);
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use surgepage_format::Position;
+use surgepage_format::{Position, TailState};
 
 use super::archive::{ArchiveStatus, PlacementStatus};
 use super::clients::ClientCounters;
@@ -59,11 +59,56 @@ pub struct SavedPosition {
     pub epoch: u64,
 }
 
-/// Names the end of an acknowledged append. A leader of that epoch whose log is shorter has lost
-/// records, so it refuses this request, and gives no client a position while it is repeated.
+/// The kind of the problem of a log that has recorded evidence of lost records in its epoch.
+pub const LOST_RECORDS_PROBLEM: &str = "saved_records_lost";
+
+/// Names a batch by its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchId {
+    /// The session's id.
+    pub writer: WriterId,
+    /// The batch's sequence number.
+    pub sequence: u64,
+}
+
+/// Names an acknowledged append. A leader of that epoch whose log lacks it has lost records, so it
+/// gives no client a position. It refuses this request if its log is shorter.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ConfirmAppend(pub SavedPosition);
+pub struct ConfirmAppend {
+    /// The end of the batch.
+    #[serde(flatten)]
+    pub acknowledged: SavedPosition,
+    /// It shows the loss after the log has passed that position. Clients of 0.2.0 state none.
+    pub batch: Option<BatchId>,
+}
 define_method!(ConfirmAppend, "confirm_append", Writer, ());
+
+/// States what precedes a writer's next batch, for a log that does not know it, as after an import. It
+/// has no effect if the log knows its tail, or does not end at `position`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeclareLogTail {
+    /// The session's id.
+    pub writer: WriterId,
+    /// The end of the log.
+    pub position: Position,
+    /// The record format's state there.
+    pub state: TailState,
+}
+define_method!(DeclareLogTail, "declare_log_tail", Writer, ());
+
+/// Lets an empty replica that cannot write its witness vote for the first leader of a new log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CreateLog {
+    /// The replica's [`ReplicaStatus::incarnation`]. Any other process refuses.
+    pub incarnation: u64,
+}
+define_method!(CreateLog, "create_log", Admin, ());
+
+/// Asks any replica for the last shard map in its log, even while it recovers. The map may be
+/// uncommitted or outdated, so it is not for routing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLoggedShardMap {}
+define_method!(GetLoggedShardMap, "get_logged_shard_map", Admin, Option<ShardMap>);
 
 /// Asks any replica for its newest shard map.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

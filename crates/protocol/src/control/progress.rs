@@ -7,6 +7,7 @@ use surgepage_format::Position;
 
 use super::define_method;
 use super::overrides::ActiveOverrides;
+use crate::lineage::Origin;
 use crate::{ProtocolVersion, WorkerId};
 
 /// A worker's periodic report to the log leader. It drives pushback and trimming.
@@ -59,6 +60,9 @@ pub struct ReportProgress {
     /// Whether the worker holds records that are not part of the current log.
     #[serde(default)]
     pub is_diverged: bool,
+    /// The origin of `received`, if it is diverged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub diverged_origin: Option<Box<Origin>>,
     /// The sender's own address, if the shard map sends clients to another process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub superseded_address: Option<String>,

@@ -125,7 +125,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let nodes: Vec<_> = rows().map(|row| json!({"address": row[0], "unit": row[1]})).collect();
     arguments.output.print(&json!({"cluster": config_path, "nodes": nodes}), |_| {
         format!(
-            "Wrote {}.\nOn each host, copy {}/HOST to /etc/surgepage and {}/* to /etc/systemd/system,\nand start its units:\n\n{}",
+            "Wrote {}.\nOn each host, copy {}/HOST to /etc/surgepage and {}/* to /etc/systemd/system,\nand start its units:\n\n{}\n\nWhen all run for the first time, begin the log with `surgepage log create --cluster {0}`.",
             config_path.display(),
             directory.join("hosts").display(),
             directory.join("systemd").display(),

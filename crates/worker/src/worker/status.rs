@@ -58,6 +58,7 @@ impl<H: Host> Worker<H> {
         let state = &self.state;
         self.replay.update_sample(state, &self.reads, &self.io);
         let positions = state.store.get_positions();
+        let is_diverged = state.readiness == Readiness::Diverged;
         ReportProgress {
             worker: state.id,
             protocol_version: ProtocolVersion::CURRENT,
@@ -76,7 +77,11 @@ impl<H: Host> Worker<H> {
             oldest_readable: self.get_oldest_readable(),
             saved: state.log.saved,
             epoch: state.log.lineage.get_epoch(),
-            is_diverged: state.readiness == Readiness::Diverged,
+            is_diverged,
+            diverged_origin: is_diverged
+                .then(|| state.find_received_origin())
+                .flatten()
+                .map(Box::new),
             superseded_address: None,
             cpu: Some(self.capacity.cpu_usage.build_condition().into()),
             round_trip_micros: Some(self.reporter.mean_round_trip.as_micros() as u32),

@@ -1,7 +1,6 @@
 //! Sessions across leaders and delayed requests.
 
 use surgepage_protocol::control::holders::RenewWriter;
-use surgepage_protocol::control::log::ConfirmAppend;
 
 use super::*;
 
@@ -70,35 +69,4 @@ fn abandoned_request_that_arrives_late_fences_no_later_session() {
         }
         reply => drop(reply.unwrap()),
     }
-}
-
-/// Returns whether a leader on an older disk gives its position after a writer has reported a lost
-/// batch. Before that report, another writer appends `other_record_count` records.
-fn gives_position_after_lost_batch(other_record_count: usize) -> bool {
-    let (mut replica, append) = start_leader();
-    let mut older = restart_leader(&replica, |_| {});
-    let Ok(Response::Appended(lost)) = send_request(&mut replica, Request::Append(append)) else {
-        panic!("the batch was not saved")
-    };
-    let acknowledged = SavedPosition { position: lost.end, epoch: replica.get_epoch() };
-    assert_eq!(acknowledged.epoch, older.get_epoch());
-    let mut append =
-        create_append(send_request(&mut older, Request::OpenWriter(Default::default())));
-    if other_record_count > 0 {
-        append.batch = append.batch.repeat(other_record_count).into();
-        send_request(&mut older, Request::Append(append)).unwrap();
-    }
-    older.handle_request(RequestToken(1), Request::ConfirmAppend(ConfirmAppend(acknowledged)));
-    run_timers(&mut older, Duration::from_secs(1)..Duration::from_secs(2));
-    send_request(&mut older, Request::GetSavedPosition).is_ok()
-}
-
-#[test]
-#[should_panic(expected = "known issue: the log continues without the writer's lost batch")]
-fn older_disk_gives_no_position_once_a_late_writer_has_reported() {
-    assert!(!gives_position_after_lost_batch(0));
-    assert!(
-        !gives_position_after_lost_batch(2),
-        "known issue: the log continues without the writer's lost batch"
-    );
 }

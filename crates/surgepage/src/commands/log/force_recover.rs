@@ -7,7 +7,8 @@ use surgepage_format::Position;
 use surgepage_log::has_quorum;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{
-    DiskTrust, ForceTrust, GetLineage, JoinRecovery, OfferShardMap, ReplicaStatus,
+    DiskTrust, ForceTrust, GetLineage, JoinRecovery, LOST_RECORDS_PROBLEM, OfferShardMap,
+    ReplicaStatus,
 };
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 
@@ -131,8 +132,14 @@ async fn check_replicas<'a>(
              and {other_end}; restart {obsolete_replica} on an empty data directory first"
         );
     }
+    let mut problems = replicas.iter().flat_map(|replica| &replica.problems);
     ensure!(
-        !has_quorum(replicas.iter().map(|replica| replica.disk_trust), replicas.len(), false),
+        problems.any(|problem| problem.kind == LOST_RECORDS_PROBLEM)
+            || !has_quorum(
+                replicas.iter().map(|replica| replica.disk_trust),
+                replicas.len(),
+                false
+            ),
         "enough log disks have survived: the log service needs no forced recovery"
     );
     Ok((replicas, lineage))

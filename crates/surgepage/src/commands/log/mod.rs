@@ -1,5 +1,6 @@
 //! `surgepage log`.
 
+mod create;
 mod dump;
 mod force_recover;
 mod recovery_checks;
@@ -8,7 +9,7 @@ mod replace_replica;
 pub use force_recover::find_surviving_log_start;
 pub use replace_replica::announce_claimed_address;
 
-/// Print the log, or replace lost log replicas
+/// Create or print the log, or replace lost log replicas
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log dump --cluster cluster.toml")]
 pub struct Arguments {
@@ -18,6 +19,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    Create(create::Arguments),
     Dump(dump::Arguments),
     ReplaceReplica(replace_replica::Arguments),
     ForceRecover(force_recover::Arguments),
@@ -26,6 +28,7 @@ enum Action {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
+        Action::Create(arguments) => create::run(arguments).await,
         Action::Dump(arguments) => dump::run(arguments).await,
         Action::ReplaceReplica(arguments) => replace_replica::run(arguments).await,
         Action::ForceRecover(arguments) => force_recover::run(arguments).await,

@@ -56,7 +56,11 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "fetch_entry" => json!({"index": 1}),
         "verify_entries" => json!({"after_index": 0}),
         "compute_log_checksum" => json!({"start": 0, "end": 1}),
-        "confirm_append" => json!({"position": 1, "epoch": epoch}),
+        "confirm_append" => {
+            json!({"position": 1, "epoch": epoch, "batch": {"writer": 1, "sequence": 1}})
+        }
+        "declare_log_tail" => json!({"writer": 1, "position": 0, "state": [0, 0, 0, 0]}),
+        "create_log" => json!({"incarnation": 1}),
         "join_recovery" => json!({"highest_term": 1}),
         "probe_replica_move" | "set_replica_address" => {
             json!({"replica": 1, "address": server.address})

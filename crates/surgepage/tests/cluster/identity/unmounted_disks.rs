@@ -1,13 +1,16 @@
 //! Nodes that start before their disks are mounted.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use surgepage_local_cluster::{ClusterLayout, NodeId};
-use surgepage_protocol::ServerId;
+use surgepage_protocol::control::page_server::GetServerStatus;
+use surgepage_protocol::{ServerId, WorkerId};
+use surgepage_transport::{Connector, Endpoint};
 
 use super::{REPLICAS, SERVERS, append_text, assert_text};
-use crate::archive::wait_for_problem;
+use crate::archive::{wait_for_problem, wait_until_archived};
 use crate::harness::{BINARY, TestCluster, wait_until};
 
 fn get_data_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
@@ -87,7 +90,7 @@ async fn replica_that_cannot_write_its_witness_continues_a_log_but_begins_none()
         saved = client.get_saved_position() => panic!("the saved position is {saved:?}"),
         output = command.output() => String::from_utf8(output.unwrap().stderr).unwrap(),
     };
-    assert!(stderr.contains("cannot tell whether the cluster has a log"), "{stderr}");
+    assert!(stderr.contains("shows that this cluster has a log"), "{stderr}");
 }
 
 #[tokio::test]
@@ -144,16 +147,6 @@ async fn assert_new_map_is_refused(cluster: &TestCluster, survivor: NodeId) {
 
 #[tokio::test]
 async fn replica_begins_no_log_if_its_witness_was_on_the_missing_mount() {
-    check_witness_on_missing_mount(true).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the witness is missing with the data's mount")]
-async fn replica_begins_no_log_if_it_could_write_only_to_the_missing_mount() {
-    check_witness_on_missing_mount(false).await;
-}
-
-async fn check_witness_on_missing_mount(is_config_directory_writable: bool) {
     let layout = ClusterLayout { log_replica_count: 1, ..ClusterLayout::default() };
     let cluster = TestCluster::create(layout, |config| {
         (config.no_archive, config.log_replicas[0].data_directory) = (true, "mount/data".into());
@@ -168,22 +161,86 @@ async fn check_witness_on_missing_mount(is_config_directory_writable: bool) {
     replica.kill().await.unwrap();
     reboot_machines(&cluster);
 
-    if !is_config_directory_writable {
-        // Permissions do not stop root, so the test deletes what the replica could not have written.
-        let id = cluster.get_config().log_replicas[0].id;
-        fs::remove_file(surgepage_log_server::get_witness_path(cluster.get_config(), id).unwrap())
-            .unwrap();
-    }
     fs::remove_dir_all(&mount_path).unwrap();
     fs::create_dir(&mount_path).unwrap();
     let client = cluster.connect();
     tokio::select! {
-        Ok(saved) = client.get_saved_position() => {
-            assert_eq!(saved, position, "known issue: the witness is missing with the data's mount")
-        }
+        Ok(saved) = client.get_saved_position() => panic!("{position} was saved, but now {saved}"),
         output = command.output() => {
             let stderr = String::from_utf8(output.unwrap().stderr).unwrap();
             assert!(stderr.contains("shows that this cluster has a log"), "{stderr}");
         }
+    }
+}
+
+/// Starts the replicas with a read-only directory of `cluster.toml`, and `--witness-dir` on the data's
+/// mount. It returns once they wait for `log create`, and every page server answers.
+async fn start_with_read_only_config(cluster: &TestCluster) -> Vec<tokio::process::Child> {
+    let (config, directory) = (cluster.get_config(), cluster.directory.path().join("etc"));
+    if fs::create_dir(&directory).is_ok() {
+        config.save(&directory.join("cluster.toml")).unwrap();
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o555)).unwrap();
+    }
+    let mount_path = cluster.directory.path().join("mount");
+    fs::create_dir_all(&mount_path).unwrap();
+    let replicas = Vec::from_iter(config.log_replicas.iter().map(|replica| {
+        // In a user namespace without a mapping, permissions apply to root too.
+        let mut command = tokio::process::Command::new("unshare");
+        command.args(["--user", BINARY, "log-server", "--log-filter=off"]);
+        command.arg(format!("--id={}", replica.id)).arg("--witness-dir").arg(&mount_path);
+        command.arg("--cluster").arg(directory.join("cluster.toml"));
+        command.kill_on_drop(true).spawn().unwrap()
+    }));
+    let (client, connector) = (cluster.connect(), Connector::new(config).unwrap());
+    for server in &config.page_servers {
+        cluster.start(NodeId::PageServer(server.id)).unwrap();
+        let endpoint = Endpoint::Worker(WorkerId { server: server.id, index: 0 });
+        wait_until("the page server answers", async || {
+            let mut connection = connector.connect(&server.address, endpoint).await.ok()?;
+            connection.call(&GetServerStatus {}).await.ok()
+        })
+        .await;
+    }
+    tokio::select! {
+        Ok(saved) = client.get_saved_position() => panic!("a log has begun at {saved}"),
+        _ = wait_for_problem(&client, "log_not_created") => replicas,
+    }
+}
+
+#[tokio::test]
+async fn replica_begins_no_log_if_it_could_write_only_to_the_missing_mount() {
+    for log_replica_count in [1, 3] {
+        let layout = ClusterLayout { log_replica_count, ..ClusterLayout::default() };
+        let cluster = TestCluster::create(layout, |config| {
+            for replica in &mut config.log_replicas {
+                replica.data_directory = format!("mount/{}", replica.id).into();
+            }
+        });
+        let (client, path) = (cluster.connect(), cluster.directory.path());
+        let reboot = async |replicas: Vec<tokio::process::Child>| {
+            for mut replica in replicas {
+                replica.kill().await.unwrap();
+            }
+            reboot_machines(&cluster);
+        };
+        let replicas = start_with_read_only_config(&cluster).await;
+        cluster.run_command(&["log", "create"]).expect_success();
+        let position = append_text(&client, b"saved").await;
+        assert_text(&client, position, b"saved").await;
+        wait_until_archived(&client, position).await;
+        cluster.run_command(&["log", "create"]).expect_error(1, "has a log already");
+
+        reboot(replicas).await;
+        fs::remove_dir_all(path.join("mount")).unwrap();
+        fs::rename(path.join("archive"), path.join("unmounted")).unwrap();
+        let replicas = start_with_read_only_config(&cluster).await;
+        cluster.run_command(&["log", "create"]).expect_error(1, "has followed a log");
+
+        reboot(replicas).await;
+        SERVERS.into_iter().for_each(|server| cluster.wipe(server).unwrap());
+        fs::rename(path.join("unmounted"), path.join("archive")).unwrap();
+        let _replicas = start_with_read_only_config(&cluster).await;
+        cluster.run_command(&["log", "create"]).expect_error(1, "the archive holds");
+        fs::set_permissions(path.join("etc"), fs::Permissions::from_mode(0o755)).unwrap();
     }
 }

@@ -182,10 +182,23 @@ async fn late_page_server_never_serves_the_records_that_older_disks_lack() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the log continues without the lost batch")]
 async fn older_disks_give_no_position_once_a_late_page_server_has_reported() {
-    let result = start_with_late_page_servers().await.client.get_saved_position().await;
-    assert!(result.is_err(), "known issue: the log continues without the lost batch");
+    let cluster = start_with_late_page_servers().await;
+    wait_for_problem(&cluster.client, "saved_records_lost").await;
+    cluster.kill_all();
+    for server in &cluster.get_config().page_servers {
+        cluster.wipe(NodeId::PageServer(server.id)).unwrap();
+    }
+    cluster.start_all().unwrap();
+    wait_for_problem(&cluster.client, "saved_records_lost").await;
+    cluster.assert_no_leader().await;
+
+    let status = cluster.client.get_cluster_status().await;
+    let end = status.find_leader().unwrap().log_end;
+    force_recovery(&cluster, end).await.expect_success();
+    let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
+    assert!(page.unwrap().starts_with(b"two"));
+    assert_eq!(append_text(&cluster, b"next").await.start, end);
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
 //! One WAL record whose entries exceed a frame's limit, and a page server's memory.
 
 use surgepage_format::compute_checksum;
-use surgepage_postgres::{Fork, RelationFile};
+use surgepage_postgres::{Fork, RelationFile, WalIdentity, create_padding_tail};
+use surgepage_protocol::control::log::DeclareLogTail;
 
 use super::*;
 
@@ -138,7 +139,6 @@ async fn zeroed_wal_page_without_a_segment_switch_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the first batch after an import can start with zeros")]
 async fn zeroed_wal_page_is_refused_after_an_import() {
     let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
     let cluster = TestCluster::create(layout, |config| {
@@ -148,8 +148,13 @@ async fn zeroed_wal_page_is_refused_after_an_import() {
     });
     cluster.start(cluster.list_nodes()[0]).unwrap();
     let writer = cluster.connect().open_writer().await.unwrap();
-    let result = writer.append(vec![0; PAGE_SIZE]).await;
-    let error =
-        result.expect_err("known issue: the first batch after an import can start with zeros");
+    let error = writer.append(vec![0; PAGE_SIZE]).await.unwrap_err();
     assert!(error.to_string().contains("zeros instead of a record"), "{error}");
+
+    let identity = WalIdentity { system_id: 1, timeline: 1, segment_bytes: SEGMENT_BYTES as u32 };
+    let position = writer.get_initial_log_end();
+    let state = create_padding_tail(identity, position);
+    let request = DeclareLogTail { writer: writer.get_id(), position, state };
+    cluster.connect().call_leader(&request).await.unwrap();
+    writer.append(vec![0; PAGE_SIZE]).await.unwrap();
 }
