@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, Write};
 
 use crate::message::FILE_JOURNAL_PATH;
-use crate::{libc, postgres};
+use crate::{file_lengths, libc, postgres};
 
 /// Calls `open_file` with `flags`, and records `path` if that call has created it.
 pub fn open_and_record(path: &str, flags: c_int, open_file: impl Fn(c_int) -> c_int) -> c_int {
@@ -26,6 +26,7 @@ pub fn open_and_record(path: &str, flags: c_int, open_file: impl Fn(c_int) -> c_
 /// Runs before `path` is removed.
 pub fn record_removal(path: &str) {
     if is_recorded(path) {
+        file_lengths::discard_length(path);
         append_line('-', path);
     }
 }
@@ -57,6 +58,7 @@ pub fn truncate_and_record(path: &str, truncate_file: impl FnOnce() -> c_int) ->
 /// Runs before `path` is listed. A checkpoint lists `pg_wal` after it has removed dropped relations.
 pub fn record_checkpoint_end(path: &str) {
     if path == "pg_wal" && postgres::is_checkpointer() {
+        file_lengths::report_lengths();
         append_line('@', &postgres::GetRedoRecPtr().to_string());
     }
 }
@@ -68,7 +70,7 @@ fn is_recorded(path: &str) -> bool {
 
 /// A full disk must not prevent a removal, so the agent allocates blocks past the end of the journal.
 /// If those run out and the line is lost, the agent stops the node.
-fn append_line(operation: char, argument: &str) {
+pub fn append_line(operation: char, argument: &str) {
     // The first line feed ends any incomplete line.
     let line = format!("\n{operation}{argument}\n");
     let file = File::options().append(true).open(FILE_JOURNAL_PATH);

@@ -9,6 +9,7 @@ use std::{io, slice};
 use crate::cancellation::crash_if_page_is_locked;
 use crate::descriptor::{OpenFile, Segment, get_open_file, set_open_file};
 use crate::direct_reads::refuse_direct_read;
+use crate::file_lengths::record_length;
 use crate::libc::{self, IoVector, SparseFile};
 use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
@@ -180,7 +181,11 @@ unsafe extern "C" fn ftruncate(descriptor: c_int, length: i64) -> c_int {
     let path = get_segment(descriptor).and_then(|segment| segment.format_main_fork_path());
     // SAFETY: the arguments are the caller's.
     let truncate_file = || unsafe { libc::ftruncate(descriptor, length) };
-    file_journal::truncate_and_record(&path.unwrap_or_default(), truncate_file)
+    let result = file_journal::truncate_and_record(&path.unwrap_or_default(), truncate_file);
+    if let Some(segment) = get_segment(descriptor).filter(|_| result == 0) {
+        record_length(&segment, length as u64);
+    }
+    result
 }
 
 #[unsafe(no_mangle)]

@@ -21,6 +21,7 @@ mod direct_reads;
 mod dry_run;
 mod durable_files;
 mod file_journal;
+mod file_lengths;
 mod heartbeat;
 mod hooks;
 mod libc;

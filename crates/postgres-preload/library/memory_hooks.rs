@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crate::postgres::{self, Hook};
-use crate::shared::{SEGMENT_LOCK_COUNT, SEGMENT_LOCKS, STATE, SharedState, get_catch_up_end};
+use crate::shared::{LOCK_COUNT, SEGMENT_LOCKS, STATE, SharedState, get_catch_up_end};
 use crate::{server_state, wal_control};
 
 const NAME: &CStr = c"surgepage";
@@ -29,16 +29,15 @@ unsafe extern "C" fn request_memory() {
             previous_hook();
         }
         postgres::RequestAddinShmemSpace(size_of::<SharedState>());
-        // The restartpoint lock follows the segment locks.
-        postgres::RequestNamedLWLockTranche(NAME.as_ptr(), SEGMENT_LOCK_COUNT as i32 + 1);
+        postgres::RequestNamedLWLockTranche(NAME.as_ptr(), LOCK_COUNT as i32);
     }
 }
 
 /// Runs once, because `restart_after_crash` is off.
 unsafe extern "C" fn initialize_memory() {
     // SAFETY: these calls are valid in `shmem_startup_hook`. The allocation is aligned to a cache
-    // line, lasts as long as the server, and has the same address in every child. Zeros are valid
-    // atomics.
+    // line, lasts as long as the server, and has the same address in every child. Zeros are a
+    // valid state.
     let state = unsafe {
         if let Some([_, Some(previous_hook)]) = PREVIOUS_HOOKS.get() {
             previous_hook();

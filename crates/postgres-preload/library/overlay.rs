@@ -16,6 +16,7 @@ use crate::backup::advance_min_recovery_point;
 use crate::cache::{self, Fill};
 use crate::cancellation::can_read_fail;
 use crate::descriptor::Segment;
+use crate::file_lengths::record_length;
 use crate::libc::SparseFile;
 use crate::message::Request;
 use crate::page_images::is_image_pending;
@@ -95,7 +96,7 @@ pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> 
 /// Extends the file to `length` with a hole, unless it is longer.
 pub fn extend_file(segment: &Segment, length: u64) -> io::Result<()> {
     cache::invalidate_new_pages(segment, count_pages(segment)?..length / PAGE_BYTES as u64);
-    segment.file.extend_to(length)
+    segment.file.extend_to(length).map(|()| record_length(segment, length))
 }
 
 /// Writes `pages` at or past the end of the file. Uninitialized ones remain a hole.

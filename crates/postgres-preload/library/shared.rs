@@ -6,10 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 
 use crate::descriptor::Segment;
+use crate::file_lengths::LengthTable;
 use crate::message::CATCH_UP_END_VARIABLE;
 use crate::postgres::{self, LockMode, PaddedLock};
 
-pub const SEGMENT_LOCK_COUNT: usize = 128;
+const SEGMENT_LOCK_COUNT: usize = 128;
+/// The restartpoint lock and that of the length table follow the segment locks.
+pub const LOCK_COUNT: usize = SEGMENT_LOCK_COUNT + 2;
 /// One for each page of a segment, so two pages of one segment never share a slot.
 const DISCARDED_LSN_SLOT_COUNT: usize = postgres::SEGMENT_PAGES as usize;
 
@@ -49,6 +52,7 @@ pub struct SharedState {
     pub polling_backend_count: AtomicU32,
     /// When backends may poll again, in nanoseconds since the postmaster started.
     pub polling_resume_time: AtomicU64,
+    pub length_table: LengthTable,
     /// The largest LSN of any discarded page that hashes to each slot.
     discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],
 }
@@ -72,6 +76,10 @@ pub fn get_catch_up_end() -> Option<u64> {
 /// Returns the lock that keeps a restartpoint and the loading of slots from overlapping.
 pub fn get_restartpoint_lock() -> *mut PaddedLock {
     SEGMENT_LOCKS.load(Relaxed).wrapping_add(SEGMENT_LOCK_COUNT)
+}
+
+pub fn get_length_table_lock() -> *mut PaddedLock {
+    get_restartpoint_lock().wrapping_add(1)
 }
 
 /// Runs `action` under the lock of `segment`. Reads and writes share it, because the buffer manager

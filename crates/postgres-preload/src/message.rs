@@ -28,8 +28,8 @@ pub const REPAIR_START_PATH: &str = "surgepage/repair-start";
 pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
 
 /// The file to which the library appends a line for each file that PostgreSQL creates (`+PATH`),
-/// replaces (`=PATH`) or is about to remove (`-PATH`), and for each checkpoint that has removed the
-/// files of dropped relations (`@REDO_START`).
+/// replaces (`=PATH`), has extended (`#PATH PAGE_COUNT`) or is about to remove (`-PATH`), and for each
+/// checkpoint that has removed the files of dropped relations (`@REDO_START`).
 pub const FILE_JOURNAL_PATH: &str = "surgepage/file-journal";
 
 /// A file in the directory of a database whose pages the cluster does not have.

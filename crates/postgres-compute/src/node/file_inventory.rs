@@ -62,7 +62,7 @@ struct JournalReader {
 struct ExpectedFile {
     /// The journal offset of its creation or last truncation, which tells it from an earlier file.
     offset: u64,
-    /// The most pages that a segment of a main fork was seen to have since then.
+    /// The most pages that a segment of a main fork is known to have had since then.
     page_count: u64,
 }
 
@@ -181,6 +181,13 @@ impl JournalReader {
                         && operation == "+"
                     {
                         self.lost_path = Some(path.to_owned());
+                    }
+                }
+                Some(("#", argument)) => {
+                    if let Some((path, page_count)) = argument.split_once(' ')
+                        && let Some(file) = self.expected_paths.get_mut(path)
+                    {
+                        file.page_count = file.page_count.max(page_count.parse().unwrap_or(0));
                     }
                 }
                 Some(("@", position)) => {

@@ -11,7 +11,7 @@ use surgepage_postgres_compute::Backup;
 use surgepage_postgres_preload::message::FILE_JOURNAL_PATH;
 use surgepage_postgres_process::{BIN_DIRECTORY_VARIABLE, Installation, TemporaryServer};
 
-use super::{append_line, publish_snapshot, shut_down_node, write_random_file};
+use super::{append_line, publish_snapshot, save_record_after, shut_down_node, write_random_file};
 use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
 
 /// Runs a checkpoint, and waits until `primary` has published it or has reported damage.
@@ -59,7 +59,10 @@ fn truncated_relation_file_stops_the_node_unless_postgres_truncated_it() -> Resu
             .run_sql(&format!("create table {name} as select generate_series(1, 1000)"))?;
     }
     publish_snapshot(&primary)?;
-    let script = "delete from vacuumed; vacuum vacuumed; drop table dropped; truncate truncated";
+    let script = "insert into vacuumed table t; insert into dropped table t;
+        begin; create table aborted as table t; rollback;
+        begin; create table emptied as table t; truncate emptied; commit;
+        delete from vacuumed; vacuum vacuumed; drop table dropped; truncate truncated";
     primary.endpoint.run_sql(script)?;
     publish_snapshot(&primary)?;
     let path = primary.endpoint.run_sql("select pg_relation_filepath('t')")?;
@@ -71,29 +74,37 @@ fn truncated_relation_file_stops_the_node_unless_postgres_truncated_it() -> Resu
 }
 
 #[test]
-#[should_panic(expected = "known issue: a primary publishes a file that has lost its newest pages")]
-fn relation_file_that_loses_its_newest_pages_stops_the_node() {
-    let run_scenario = || {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(true) };
-        let primary = database.start_node(&["-cautovacuum=off"])?;
-        primary.endpoint.run_sql("create extension pg_buffercache; create table t as select 0")?;
+fn relation_file_that_loses_its_newest_pages_stops_the_node() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&["-cautovacuum=off"])?;
+    primary.endpoint.run_sql("create extension pg_buffercache")?;
+    let insertion = "insert into t select generate_series(1, 999)";
+    // The later files displace that of `t` from the library's table of extensions.
+    let other_insertions = "do $$ begin for n in 1..2000 loop
+        execute format('create table t%s as select 1', n); commit; end loop; end $$";
+    for script in [
+        insertion.to_owned(),
+        format!("{insertion}; vacuum full t"),
+        format!("{insertion}; {other_insertions}"),
+    ] {
+        primary.endpoint.run_sql("drop table if exists t, other; create table t as select 0")?;
         publish_snapshot(&primary)?;
         // A checkpoint would write buffered pages back to the file.
-        let path = primary.endpoint.run_sql(
-            "insert into t select generate_series(1, 999);
-             select pg_relation_filepath('t') from pg_buffercache_evict_relation('t')",
-        )?;
+        let path = primary.endpoint.run_sql(&format!(
+            "set synchronous_commit = off; {script};
+             select pg_relation_filepath('t') from pg_buffercache_evict_relation('t')"
+        ))?;
+        save_record_after(&primary, "")?;
         let path = primary.get_data_directory().join(path);
         fs::File::options().write(true).open(path)?.set_len(8192)?;
         attempt_snapshot(&primary)?;
+        let log = primary.read_log();
         drop(primary);
-        anyhow::Ok(database.start_node(&[])?.endpoint.run_sql("select count(*) from t")? == "1000")
-    };
-    // The node's periodic check can see the length between the insertion and the truncation.
-    assert!(
-        (0..5).all(|_| run_scenario().unwrap()),
-        "known issue: a primary publishes a file that has lost its newest pages"
-    );
+        primary = database.start_node(&["-cautovacuum=off"])?;
+        assert_eq!(primary.endpoint.run_sql("select count(*) from t")?, "1000", "{script}");
+        assert!(log.contains("another program has removed or truncated"), "{log}");
+    }
+    Ok(())
 }
 
 #[test]
