@@ -74,6 +74,7 @@ mod visibility_map;
 mod wal_control;
 mod wal_history;
 mod wal_sender;
+mod wal_switch;
 mod worker;
 
 use postgres::ModuleMagic;
@@ -109,6 +110,7 @@ extern "C" fn _PG_init() {
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();
     page_images::install_transaction_hooks();
+    wal_switch::install_commit_hook();
     vacuum_repair::install_log_hook();
     memory_hooks::install_memory_hooks();
     cache::attach_cache();

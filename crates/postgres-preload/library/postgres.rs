@@ -266,9 +266,12 @@ pub fn is_io_worker() -> bool {
 
 /// Returns the end of the last inserted record. `GetXLogInsertEndRecPtr` exists only since 18.4.
 pub fn get_inserted_wal_end() -> u64 {
-    // The next record would start after the header of its page or segment.
-    let next_start = GetXLogInsertRecPtr();
+    exclude_page_header(GetXLogInsertRecPtr())
+}
+
+/// Returns the start of the WAL page if `position` is the end of its header, and else `position`.
+pub fn exclude_page_header(position: u64) -> u64 {
     // SAFETY: the variable is constant once the control file has been read.
-    let header_bytes = if next_start % unsafe { wal_segment_size as u64 } < 8192 { 40 } else { 24 };
-    if next_start % 8192 == header_bytes { next_start - header_bytes } else { next_start }
+    let header_bytes = if position % unsafe { wal_segment_size as u64 } < 8192 { 40 } else { 24 };
+    if position % 8192 == header_bytes { position - header_bytes } else { position }
 }
