@@ -1,5 +1,5 @@
-//! Replication slots on read nodes. Persistent slots belong to the primary, and a read node loads
-//! them when it is promoted.
+//! Replication slots. Persistent ones belong to the primary, and a read node loads them when it is
+//! promoted.
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};
@@ -7,6 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::{Duration, Instant};
 
 use crate::message::PENDING_PROMOTION_PATH;
 use crate::postgres::{self, LockMode, PaddedLock};
@@ -19,14 +20,24 @@ use crate::slot_state::{SLOT_DIRECTORY, SlotState, read_slots};
 #[repr(C)]
 struct Slot {
     spin_lock: AtomicU8,
-    _ownership: [u8; 11],
+    is_in_use: bool,
+    _owner: [u8; 7],
+    is_dirty: bool,
     effective_xmins: [u32; 2],
     state: SlotState,
+    _locks_and_candidates: [u8; 80],
 }
+
+/// How often a primary checks its physical slots.
+pub const SAVE_INTERVAL: Duration = Duration::from_millis(20);
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 unsafe extern "C" {
     static mut MyReplicationSlot: *mut Slot;
+    static ReplicationSlotCtl: *mut Slot;
     static am_walsender: bool;
+    static max_replication_slots: c_int;
+    safe fn CheckPointReplicationSlots(is_shutdown: bool);
     safe fn GetCurrentStatementStartTimestamp() -> i64;
     fn LWLockConditionalAcquire(lock: *mut PaddedLock, mode: LockMode) -> bool;
     fn LWLockHeldByMe(lock: *mut PaddedLock) -> bool;
@@ -87,15 +98,56 @@ pub fn is_consuming_changes() -> bool {
 pub fn undo_slot_advance() {
     let Some(state) = find_initial_state() else { return };
     DECODING_START.set(None);
-    // SAFETY: this process has acquired the slot, and holds its spin lock during the write.
-    unsafe {
-        let slot = MyReplicationSlot;
-        while (*slot).spin_lock.swap(1, Acquire) != 0 {
-            std::thread::yield_now();
-        }
-        (*slot).state = state;
-        (*slot).spin_lock.store(0, Release);
+    // SAFETY: this process has acquired the slot.
+    unsafe { run_with_spin_lock(MyReplicationSlot, || (*MyReplicationSlot).state = state) };
+}
+
+/// # Safety
+/// `slot` must be in shared memory, and `action` must neither block nor raise an error.
+unsafe fn run_with_spin_lock<T>(slot: *mut Slot, action: impl FnOnce() -> T) -> T {
+    // SAFETY: guaranteed by the caller.
+    let lock = unsafe { &(*slot).spin_lock };
+    while lock.swap(1, Acquire) != 0 {
+        std::thread::yield_now();
     }
+    let result = action();
+    lock.store(0, Release);
+    result
+}
+
+/// Saves the slots if a standby's feedback has made one retain more than its saved state does.
+/// PostgreSQL waits for a checkpoint, and a primary that took over before it would remove what the
+/// standby needs. Runs often in the sweeper, because a wait for the archive must not stop the
+/// standby's WAL sender or the heartbeat.
+pub fn save_standby_feedback() {
+    thread_local! {
+        static NEXT_CHECK_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+    }
+    if NEXT_CHECK_TIME.get().is_some_and(|time| Instant::now() < time) {
+        return;
+    }
+    let mut delay = SAVE_INTERVAL;
+    if has_unsaved_feedback() {
+        CheckPointReplicationSlots(false);
+        if has_unsaved_feedback() {
+            delay = SAVE_RETRY_DELAY;
+        }
+    }
+    NEXT_CHECK_TIME.set(Some(Instant::now() + delay));
+}
+
+fn has_unsaved_feedback() -> bool {
+    // SAFETY: the array has this many slots, and a slot's spin lock protects these fields.
+    let dirty_states = (0..unsafe { max_replication_slots }).filter_map(|index| unsafe {
+        let slot = ReplicationSlotCtl.add(index as usize);
+        run_with_spin_lock(slot, || ((*slot).is_in_use && (*slot).is_dirty).then(|| (*slot).state))
+    });
+    dirty_states.filter(|state| state.is_persistent() && !state.is_logical()).any(|state| {
+        let file =
+            fs::read(format!("{SLOT_DIRECTORY}/{}/state", state.get_name().to_string_lossy()));
+        let saved = file.ok().and_then(|file| SlotState::decode(&file));
+        saved.is_some_and(|saved| state.retains_more_than(&saved))
+    })
 }
 
 /// Runs before `directory` is listed. Between these two listings, a restartpoint computes the oldest

@@ -1,6 +1,8 @@
 //! The background worker that removes pages from the overlay once no rule retains them.
 //!
 //! It finds them from the files' extents, so there is no list of retained pages that could overflow.
+//! Between pages it also saves the feedback of standbys, since a third worker would need a higher
+//! `max_worker_processes`.
 
 use std::fs::{self, File};
 use std::io;
@@ -14,19 +16,25 @@ use crate::overlay::sweep_next_page;
 use crate::restored_pages::are_pages_pending;
 use crate::unlogged::is_unlogged;
 use crate::worker::{is_shutdown_requested, run_worker_loop};
-use crate::{cache, postgres};
+use crate::{cache, postgres, slots};
 
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_run_sweeper(_argument: usize) {
+    let mut next_sweep_time = Instant::now();
     run_worker_loop(|| {
-        let start_time = Instant::now();
         if !postgres::RecoveryInProgress() && !are_pages_pending() {
-            visit_local_files(sweep_file);
+            slots::save_standby_feedback();
+            let start_time = Instant::now();
+            if start_time >= next_sweep_time {
+                visit_local_files(sweep_file);
+                let pause = (start_time.elapsed() * 10).clamp(MIN_PAUSE, MAX_PAUSE);
+                next_sweep_time = Instant::now() + pause;
+            }
         }
-        (start_time.elapsed() * 10).clamp(MIN_PAUSE, MAX_PAUSE)
+        slots::SAVE_INTERVAL
     });
 }
 
@@ -79,6 +87,7 @@ fn sweep_file(path: &Path, mut segment: Segment) -> io::Result<()> {
         && let Some(index) = sweep_next_page(&segment, start_index, fill)?
     {
         start_index = index + 1;
+        slots::save_standby_feedback();
     }
     Ok(())
 }

@@ -42,6 +42,17 @@ impl SlotState {
         [self.read_u32(72), self.read_u32(76)]
     }
 
+    /// Returns whether the slot retains rows or WAL that it would lose if it went back to `saved`.
+    /// PostgreSQL moves an xmin back only by way of 0.
+    pub fn retains_more_than(&self, saved: &Self) -> bool {
+        let is_new = |(xmin, saved_xmin)| xmin != 0 && saved_xmin == 0;
+        let [start, saved_start] = [self, saved].map(|state| {
+            let restart_lsn = u64::from_le_bytes(state.0.as_chunks().0[10]);
+            if restart_lsn == 0 { u64::MAX } else { restart_lsn }
+        });
+        start < saved_start || self.get_xmins().into_iter().zip(saved.get_xmins()).any(is_new)
+    }
+
     fn read_u32(&self, offset: usize) -> u32 {
         u32::from_le_bytes(self.0.as_chunks().0[offset / 4])
     }

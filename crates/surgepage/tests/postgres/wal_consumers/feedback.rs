@@ -1,9 +1,10 @@
-//! The read nodes' oldest xmin on the primary.
+//! The oldest xmin of read nodes and stock standbys on the primary.
 
 use anyhow::{Context, Result};
+use surgepage_postgres_preload::slot_state::read_slots;
 
 use super::{Failover, NodePair, create_database};
-use crate::harness::{Session, wait_until_true};
+use crate::harness::{Session, wait_until, wait_until_true};
 
 #[test]
 fn long_query_survives_failovers_while_all_slots_are_in_use() -> Result<()> {
@@ -39,6 +40,52 @@ fn long_query_survives_failovers_while_all_slots_are_in_use() -> Result<()> {
         session
             .check_rows("select sum(n) from t", "500500")
             .with_context(|| format!("{failover:?}"))?;
+    }
+    Ok(())
+}
+
+/// PostgreSQL itself saves these fields only at a checkpoint.
+#[test]
+fn first_feedback_of_a_standby_survives_a_failover_without_a_checkpoint() -> Result<()> {
+    let Some(database) = create_database(&["checkpoint_timeout = 1h"], |_| {})? else {
+        return Ok(());
+    };
+    let mut nodes = NodePair::start(&database)?;
+    for (name, failover) in [("first", Failover::Promotion), ("second", Failover::Kill)] {
+        let mut standby = nodes.primary.endpoint.take_base_backup(&["--write-recovery-conf"])?;
+        nodes.run_sql(&format!("select pg_create_physical_replication_slot('{name}')"))?;
+        standby.append_settings(&[
+            &format!("primary_slot_name = '{name}'"),
+            "hot_standby_feedback = on",
+            "wal_receiver_status_interval = 1s",
+        ])?;
+        standby.start()?;
+        let query = |condition| {
+            format!("select {condition} from pg_replication_slots where slot_name = '{name}'")
+        };
+        wait_until_true(&nodes.primary.endpoint, &query("xmin is not null"))?;
+        // The standby reports the `catalog_xmin` of its slots, synchronized or not.
+        let mut session = Session::connect(&standby.endpoint)?;
+        let creation = std::thread::spawn(move || {
+            let call = "select pg_create_logical_replication_slot('decoder', 'pgoutput')";
+            session.run_sql(call)
+        });
+        wait_until("the standby has a logical slot", || {
+            nodes.run_sql("select pg_log_standby_snapshot()")?;
+            Ok(creation.is_finished())
+        })?;
+        creation.join().expect("the thread does not panic")?;
+        wait_until("the primary has saved the slot", || {
+            let slots = read_slots(&nodes.primary.get_data_directory())?;
+            let slot = slots.iter().find(|slot| slot.get_name().to_bytes() == name.as_bytes());
+            Ok(slot.is_some_and(|slot| !slot.get_xmins().contains(&0)))
+        })?;
+        // This waits for the save in progress.
+        nodes.run_sql("select pg_create_physical_replication_slot('barrier')")?;
+        nodes.replace_primary(failover)?;
+        let condition = "xmin is not null and catalog_xmin is not null and restart_lsn is not null";
+        assert_eq!(nodes.run_sql(&query(condition))?, "t", "{failover:?}");
+        nodes.run_sql("select pg_drop_replication_slot('barrier')")?;
     }
     Ok(())
 }
