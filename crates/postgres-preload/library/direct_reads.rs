@@ -42,9 +42,11 @@ pub fn refuse_direct_read(path: &str) -> bool {
 unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut c_void {
     // SAFETY: guaranteed by the caller.
     unsafe {
-        if refuse_direct_read(CStr::from_ptr(path).to_str().unwrap_or_default()) {
+        let file_path = CStr::from_ptr(path).to_str().unwrap_or_default();
+        if refuse_direct_read(file_path) {
             return std::ptr::null_mut();
         }
+        crate::server_logs::record_opened_file(file_path, CStr::from_ptr(mode));
         libc::fopen(path, mode)
     }
 }

@@ -25,6 +25,9 @@ mod file_lengths;
 mod heartbeat;
 mod hooks;
 mod libc;
+#[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/log_patterns.rs"]
+mod log_patterns;
 mod memory_hooks;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/message.rs"]
@@ -53,6 +56,7 @@ mod restored_pages;
 mod retention;
 #[path = "../src/scan_detector.rs"]
 mod scan_detector;
+mod server_logs;
 mod server_state;
 mod setting_check;
 #[path = "../src/settings.rs"]

@@ -4,6 +4,7 @@ use std::fs::Metadata;
 use std::io;
 use std::path::Path;
 
+use surgepage_postgres_preload::log_patterns::{LogPatterns, PATTERN_FILE_NAME};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::control_file::TABLESPACE_VERSION_DIRECTORY;
@@ -29,11 +30,12 @@ pub enum FileKind {
     Transient,
 }
 
-/// Returns the kind of `path`, which is relative to the data directory.
+/// Returns the kind of `path`, which is relative to the data directory. A log outside `log` counts as
+/// a user's file here, and [`LogPatterns`] tells it from one.
 pub fn classify_path(path: &str) -> FileKind {
     let components: Vec<&str> = path.split('/').collect();
     match components[..] {
-        ["log", ..] => FileKind::Log,
+        ["log", ..] | [PATTERN_FILE_NAME] => FileKind::Log,
         ["pg_replslot", name] | ["pg_replslot", name, "state"] if !name.ends_with(".tmp") => {
             FileKind::Slot
         }
@@ -125,7 +127,7 @@ pub struct ListedFile {
     pub follows_links: bool,
 }
 
-/// Lists the files of `kind`, parents first. Files that vanish meanwhile are left out.
+/// Lists the files of `kind`, parents first. Logs and files that vanish meanwhile are left out.
 pub fn list_files(
     data_directory: &Path,
     kind: FileKind,
@@ -160,6 +162,11 @@ pub fn list_files(
             Err(error) if !follows_links && is_skipped_error(&error, kind) => {}
             Err(error) => return Err(error).with_path(&root),
         }
+    }
+    if kind == FileKind::User {
+        // A log's pattern is recorded before its creation, so this read follows the listing.
+        let log_patterns = LogPatterns::read(data_directory);
+        files.retain(|file| file.length.is_none() || !log_patterns.is_log(&file.path));
     }
     Ok(files)
 }

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
+use surgepage_postgres_preload::log_patterns::LogPatterns;
 use surgepage_postgres_preload::message::AUTO_CONFIGURATION_PATH;
 pub use upload::upload_user_files;
 use uuid::Uuid;
@@ -185,7 +186,12 @@ impl UserFiles {
                 local_digests.contains_key(path) || !REQUIRED_PATHS.contains(&&path[..])
             });
         }
-        Ok(plan_merge(baseline.as_ref(), &local_digests, &compute_digests(cluster_files)))
+        // The cluster can have a file with the name of one of this node's logs.
+        let log_patterns = LogPatterns::read(&self.data_directory);
+        let mut cluster_digests = compute_digests(cluster_files);
+        cluster_digests
+            .retain(|path, _| local_digests.contains_key(path) || !log_patterns.is_log(path));
+        Ok(plan_merge(baseline.as_ref(), &local_digests, &cluster_digests))
     }
 
     /// Adds this node's own `ALTER SYSTEM` changes to the cluster's file in `staging_directory`.

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use surgepage_postgres_preload::log_patterns::LogPatterns;
+
 use super::REQUIRED_PATHS;
 use crate::error::Result;
 use crate::node::NodeContext;
@@ -54,8 +56,9 @@ async fn upload_listed_files(
             None => has_unsaved_file |= std::fs::File::open(data_directory.join(file.path)).is_ok(),
         }
     }
+    let log_patterns = LogPatterns::read(data_directory);
     for (path, contents) in published {
-        if files.contains_key(path) {
+        if files.contains_key(path) || log_patterns.is_log(path) {
             continue;
         }
         let is_unreadable = match data_directory.join(path).symlink_metadata() {

@@ -13,6 +13,7 @@ mod repeated_restore;
 mod restored_files;
 mod restored_stock_files;
 mod root_agent;
+mod server_logs;
 mod shutdown;
 mod slot_files;
 mod slru_segments;
