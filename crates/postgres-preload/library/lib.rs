@@ -69,6 +69,7 @@ mod slots;
 #[path = "../src/slru.rs"]
 mod slru;
 mod slru_history;
+mod standby_names;
 mod subtransactions;
 mod sweeper;
 mod takeover_repair;

@@ -9,6 +9,7 @@ use std::ffi::{c_char, c_int, c_long, c_void};
 use crate::page_cache::PageKey;
 
 pub const ERROR: c_int = 21;
+pub const PGC_SIGHUP: c_int = 2;
 pub const WAL_RECEIVER_BACKEND: c_int = 14;
 pub const XACT_EVENT_PRE_COMMIT: c_int = 5;
 pub const MAIN_FORK: c_int = 0;

@@ -30,7 +30,6 @@ pub fn register_worker(name: &CStr, function_name: &CStr) {
 pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
     const LATCH_TIMEOUT_OR_POSTMASTER_DEATH: i32 = 41;
     const SIGHUP: i32 = 1;
-    const PGC_SIGHUP: i32 = 2;
     const WAIT_EVENT_EXTENSION: u32 = 0x0700_0000;
     // SAFETY: the caller is a background worker's main function, and the handlers only set flags.
     unsafe {
@@ -52,7 +51,7 @@ pub fn run_worker_loop(mut run_step: impl FnMut() -> Duration) {
             postgres::ResetLatch(latch);
             if (&raw const postgres::ConfigReloadPending).read_volatile() != 0 {
                 (&raw mut postgres::ConfigReloadPending).write_volatile(0);
-                postgres::ProcessConfigFile(PGC_SIGHUP);
+                postgres::ProcessConfigFile(postgres::PGC_SIGHUP);
             }
         }
     }
