@@ -3,6 +3,7 @@
 
 use std::ffi::c_int;
 
+use crate::libc::atexit;
 use crate::setting_check::get_setting;
 use crate::settings::{DRY_RUN_VARIABLE, REPORTED_SETTINGS};
 
@@ -12,7 +13,6 @@ unsafe extern "C" {
     static mut PgStartTime: i64;
 
     safe fn _exit(status: c_int) -> !;
-    safe fn atexit(handler: Handler) -> c_int;
     pub safe fn proc_exit(status: c_int) -> !;
     safe fn pthread_atfork(prepare: Handler, parent: Handler, child: Handler) -> c_int;
 }
@@ -33,7 +33,7 @@ extern "C" fn exit_if_initialized() {
         for name in REPORTED_SETTINGS {
             println!("\n{}={}", name.to_string_lossy(), get_setting(name));
         }
-        atexit(Some(skip_finalizers));
+        atexit(skip_finalizers);
         proc_exit(0);
     }
 }

@@ -121,6 +121,7 @@ extern "C" fn _PG_init() {
     cache::attach_cache();
     reply_polling::enable_polling();
     redo::install_redo_hook();
+    restored_pages::install_startup_exit_hook();
     wal_sender::install_send_hook();
     worker::register_worker(c"surgepage heartbeat", c"surgepage_run_heartbeat");
     worker::register_worker(c"surgepage sweeper", c"surgepage_run_sweeper");

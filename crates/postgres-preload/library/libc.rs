@@ -21,6 +21,7 @@ pub struct IoVector {
 
 unsafe extern "C" {
     pub safe fn __errno_location() -> *mut c_int;
+    pub safe fn atexit(handler: extern "C" fn()) -> c_int;
     pub safe fn kill(process_id: c_int, signal: c_int) -> c_int;
     safe fn fallocate(descriptor: c_int, mode: c_int, offset: i64, length: i64) -> c_int;
     safe fn lseek(descriptor: c_int, offset: i64, origin: c_int) -> i64;

@@ -8,10 +8,10 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::descriptor::Segment;
-use crate::libc::SparseFile;
+use crate::libc::{SparseFile, atexit};
 use crate::message::REPAIR_START_PATH;
 use crate::overlay::AlignedPage;
 use crate::postgres::{self, BufferTag};
@@ -40,20 +40,28 @@ pub fn log_restored_pages() {
     get_shared_state().has_logged_restored_pages.store(true, SeqCst);
 }
 
+/// Lets [`wait_for_first_start`] tell a failed startup process from a slow one. If that process ends
+/// without its exit handlers, the postmaster ends all others as in a crash.
+pub fn install_startup_exit_hook() {
+    extern "C" fn record_exit() {
+        if postgres::is_startup_process() {
+            get_shared_state().has_startup_process_exited.store(true, SeqCst);
+        }
+    }
+    assert_eq!(atexit(record_exit), 0);
+}
+
 /// Runs in the heartbeat worker at a shutdown. A startup process without WAL to replay ignores the
 /// request, and a shutdown checkpoint follows. If the snapshot is a stock server's, this waits for
 /// that process. Returns whether the worker can log the pages, and has not yet.
 pub fn wait_for_first_start() -> bool {
-    /// Ends the wait if the startup process has failed.
-    const TIMEOUT: Duration = Duration::from_secs(60);
     if !Path::new(REPAIR_START_PATH).exists() {
         return false;
     }
-    let start_time = Instant::now();
     while postgres::RecoveryInProgress()
         && postgres::GetXLogReplayRecPtr(None) == 0
         && PostmasterIsAliveInternal()
-        && start_time.elapsed() < TIMEOUT
+        && !get_shared_state().has_startup_process_exited.load(SeqCst)
     {
         std::thread::sleep(Duration::from_millis(1));
     }

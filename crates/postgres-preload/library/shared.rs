@@ -44,6 +44,7 @@ pub struct SharedState {
     pub is_stopping_children: AtomicBool,
     /// 0 before the first record is replayed.
     pub startup_process_id: AtomicU32,
+    pub has_startup_process_exited: AtomicBool,
     /// How many `CREATE DATABASE` are running.
     pub database_copy_count: AtomicU32,
     pub has_logged_restored_pages: AtomicBool,

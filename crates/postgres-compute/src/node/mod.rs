@@ -80,9 +80,6 @@ use crate::snapshot::{
     MetadataStore, ShutdownFiles, create_relation_files, is_damage, run_blocking,
 };
 
-/// How long a start that has timed out may take to shut PostgreSQL down cleanly.
-const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// What a compute node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -197,9 +194,9 @@ impl ComputeNode {
             },
             () = stop_request => node.abandon_start(options.role).await.map(|()| None),
             error = monitor => {
-                let shutdown = node.abandon_start(options.role);
-                if !matches!(tokio::time::timeout(ABANDON_TIMEOUT, shutdown).await, Ok(Ok(()))) {
-                    tracing::error!("the node ends as in a crash, which discards unlogged tables");
+                tracing::warn!(%error, "stopping the node");
+                if let Err(error) = node.abandon_start(options.role).await {
+                    tracing::error!(%error, "the node ends as in a crash, which discards unlogged tables");
                 }
                 Err(error)
             }
@@ -399,6 +396,9 @@ impl ComputeNode {
         if role != Role::Primary || !(self.has_shutdown_files || has_opened) {
             return Ok(());
         }
+        tracing::warn!(
+            "waiting for a clean shutdown, which keeps unlogged tables; a second signal skips it"
+        );
         tokio::select! {
             Err(error) = wait_for_failure(&mut self.tasks) => return Err(error),
             result = self.postmaster.wait_until_ready(data_directory) => match result {
