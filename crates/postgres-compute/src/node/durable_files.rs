@@ -17,8 +17,8 @@ use surgepage_postgres_preload::message::{
 };
 use tokio::sync::{Mutex, watch};
 
+use super::busy_files::BusyFileMonitor;
 use super::configuration_check::{ConfigurationChecker, is_configuration_file};
-use super::history_limiter::HistoryLimiter;
 use super::postmaster::Launcher;
 use super::slot_files::{install_replication_files, upload_replication_files};
 use super::slot_limits::check_slots;
@@ -64,7 +64,7 @@ struct PublishedState {
     attempted_sequence: u64,
     /// The local user files from which `state` resulted, including invalid edits.
     checked_digests: BTreeMap<String, u64>,
-    history_limiter: HistoryLimiter,
+    busy_files: BusyFileMonitor,
 }
 
 impl DurableFiles {
@@ -154,7 +154,7 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
         version,
         attempted_sequence: 0,
         checked_digests,
-        history_limiter: HistoryLimiter::default(),
+        busy_files: BusyFileMonitor::default(),
     });
     drop(published);
     if let Err(error) = save_files(context, None, None).await {
@@ -351,11 +351,9 @@ async fn save_files(
     }
     let [digests, published_digests] = [&state, &published.state]
         .map(|state| [&state.user_files, &state.replication_files].map(compute_digests));
-    let records_history = published.history_limiter.needs_entry(
-        list_changed_paths(&published.state.user_files, &state.user_files),
-        change == Some(FileChange::Edit),
-        Instant::now(),
-    ) || published.attempted_sequence != published.version.sequence;
+    let changed_paths = list_changed_paths(&published.state.user_files, &state.user_files);
+    let records_history =
+        !changed_paths.is_empty() || published.attempted_sequence != published.version.sequence;
     if digests != published_digests
         || records_history
         || large_files.is_some()
@@ -365,9 +363,7 @@ async fn save_files(
         published.attempted_sequence += 1;
         let version = StateVersion { sequence: published.attempted_sequence, ..published.version };
         store_state(context, version, &state, records_history).await?;
-        if records_history {
-            published.history_limiter.record_entry();
-        }
+        published.busy_files.record_changes(changed_paths);
         durable_files.user_files.write_baseline(store, &state.user_files).await?;
         (published.state, published.version) = (state, version);
         let [new, old] = [digests, published_digests].map(|[user_digests, _]| {

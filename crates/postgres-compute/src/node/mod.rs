@@ -5,6 +5,7 @@
 //! archived checksum carry over to the next. A primary keeps a durable copy of its metadata beside it.
 
 mod archive_watcher;
+mod busy_files;
 mod catch_up;
 mod configuration_check;
 mod directory;
@@ -13,7 +14,6 @@ mod earlier_epoch;
 mod file_inventory;
 mod flusher;
 mod follower;
-mod history_limiter;
 mod lease;
 mod listener;
 mod metadata_backup;

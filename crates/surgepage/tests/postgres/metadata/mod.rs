@@ -3,6 +3,7 @@
 mod configuration;
 mod damage;
 mod failed_start;
+mod file_history;
 mod invalid_configuration;
 mod local_damage;
 mod new_archive;
