@@ -78,6 +78,7 @@ mod vacuum_repair;
 mod visibility_map;
 mod wal_control;
 mod wal_history;
+mod wal_receiver;
 mod wal_sender;
 mod wal_switch;
 mod worker;

@@ -52,6 +52,7 @@ macro_rules! declare_originals {
 
 declare_originals! {
     fopen(path: *const c_char, mode: *const c_char) -> *mut c_void;
+    getenv(name: *const c_char) -> *mut c_char;
     opendir(path: *const c_char) -> *mut c_void;
     open(path: *const c_char, flags: c_int, mode: u32) -> c_int;
     close(descriptor: c_int) -> c_int;

@@ -22,12 +22,8 @@ const MAX_MESSAGE_BYTES: u64 = 16 << 20;
 /// Returns the `primary_conninfo` of a read node.
 pub fn build_connection_string(data_directory: &Path) -> String {
     let host = data_directory.display().to_string().replace('\\', r"\\").replace('\'', r"\'");
-    // libpq would take a missing parameter from the environment.
-    format!(
-        "host='{host}' hostaddr='' port=1 user=surgepage channel_binding=disable require_auth='' \
-         requirepeer='' gssencmode=disable sslcertmode=allow target_session_attrs=any \
-         min_protocol_version=3.0 max_protocol_version=3.0"
-    )
+    // The library hides the environment from libpq.
+    format!("host='{host}' port=1 user=surgepage")
 }
 
 /// Serves one WAL receiver at a time. `pg_wal` already has the WAL up to `local_end`.
@@ -54,6 +50,7 @@ async fn serve_connection(
     feedback: &watch::Sender<Feedback>,
 ) -> Result<()> {
     let mut sender = WalSender::accept(socket, context.identity).await?;
+    context.has_wal_receiver.send_replace(true);
     // A receiver starts at the beginning of a segment, which the log may not have.
     let mut directory = WalDirectory::open_for_reading(&context.data_directory, context.identity);
     while sender.get_position() < local_end {

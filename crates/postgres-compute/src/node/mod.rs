@@ -134,6 +134,8 @@ struct NodeContext {
     slot_limits: OnceLock<SlotLimits>,
     slru_history: SlruHistory,
     heartbeat: watch::Sender<Heartbeat>,
+    /// Whether a read node's WAL receiver has requested WAL.
+    has_wal_receiver: watch::Sender<bool>,
     /// The last phase for which `pg_wal` has the retained segments that the node waits for.
     restored_wal_phase: watch::Sender<ServerPhase>,
 }
@@ -278,6 +280,7 @@ impl ComputeNode {
             slot_limits: OnceLock::new(),
             slru_history,
             heartbeat,
+            has_wal_receiver: watch::Sender::new(false),
             restored_wal_phase,
         });
         let mut tasks = JoinSet::new();
@@ -431,6 +434,17 @@ impl ComputeNode {
                 tokio::select! {
                     result = self.postmaster.wait_until_ready(&self.context.data_directory) => break result?,
                     _ = heartbeats.changed() => {}
+                }
+            }
+            if role == Role::ReadNode {
+                progress.send_replace(StartStep::ConnectingWalReceiver);
+                let mut has_wal_receiver = self.context.has_wal_receiver.subscribe();
+                tokio::select! {
+                    _ = has_wal_receiver.wait_for(|has_receiver| *has_receiver) => {}
+                    result = self.postmaster.wait_for_exit() => {
+                        result?;
+                        refuse!("PostgreSQL has shut down before its WAL receiver connected");
+                    }
                 }
             }
             progress.send_replace(StartStep::RestoringRetainedWal);

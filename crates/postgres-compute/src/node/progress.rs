@@ -12,7 +12,8 @@ use crate::error::ComputeError;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
-/// Without a timeout from the user, how long a step with a position may fail to advance it.
+/// Without a timeout from the user, how long a step with a position may fail to advance it, and how
+/// long the WAL receiver may take to connect.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a starting node is doing.
@@ -22,6 +23,7 @@ pub enum StartStep {
     Fencing,
     DownloadingWal { position: Position, end: Position },
     ReplayingWal { position: Position, end: Position },
+    ConnectingWalReceiver,
     RestoringRetainedWal,
 }
 
@@ -42,6 +44,10 @@ impl fmt::Display for StartStep {
                     "waiting for PostgreSQL to open: a primary must save a checkpoint"
                 )
             }
+            Self::ConnectingWalReceiver => write!(
+                formatter,
+                "waiting for PostgreSQL's WAL receiver, whose errors are in the server's log"
+            ),
             Self::RestoringRetainedWal => write!(formatter, "restoring the WAL that slots retain"),
         }
     }
@@ -63,15 +69,19 @@ pub async fn monitor_start(
             tracing::info!("the node is {step}");
             report_time = Instant::now();
         }
-        let has_position =
-            matches!(step, StartStep::DownloadingWal { .. } | StartStep::ReplayingWal { .. });
+        let can_stall = matches!(
+            step,
+            StartStep::DownloadingWal { .. }
+                | StartStep::ReplayingWal { .. }
+                | StartStep::ConnectingWalReceiver
+        );
         let failure = match timeout {
             // PostgreSQL has opened, and an abandoned slot can retain any amount of WAL.
             _ if step == StartStep::RestoringRetainedWal => continue,
             Some(timeout) if start_time.elapsed() >= timeout => {
                 format!("did not start within {timeout:?}")
             }
-            None if has_position && change_time.elapsed() >= STALL_TIMEOUT => {
+            None if can_stall && change_time.elapsed() >= STALL_TIMEOUT => {
                 format!("made no progress for {STALL_TIMEOUT:?}")
             }
             _ => continue,

@@ -104,13 +104,24 @@ fn read_node_follows_despite_recovery_settings_and_libpq_variables() -> Result<(
         "archive_cleanup_command = 'touch cleanup-ran'",
     ];
     let Some(database) = import_with_settings(&settings)? else { return Ok(()) };
-    let mut command = database.create_command("start");
-    command.arg("--read-node").envs([
-        ("PGCHANNELBINDING", "require"),
-        ("PGREQUIREAUTH", "scram-sha-256"),
-        ("PGTARGETSESSIONATTRS", "read-write"),
-    ]);
-    let read_node = NodeProcess::start(command, &database.installation)?;
+    let start_node = |arguments: &[&str]| {
+        let mut command = database.create_command("start");
+        command.args(arguments).envs([
+            ("PGCHANNELBINDING", "require"),
+            ("PGREQUIREAUTH", "scram-sha-256"),
+            ("PGSERVICE", "undefined"),
+            ("PGSSLMODE", "require"),
+            ("PGSSLROOTCERT", "system"),
+            ("PGTARGETSESSIONATTRS", "read-write"),
+        ]);
+        NodeProcess::start(command, &database.installation)
+    };
+    let read_node = start_node(&["--read-node"])?;
+    let query = "select count(*) from pg_stat_wal_receiver where status = 'streaming'";
+    assert_eq!(read_node.endpoint.run_sql(query)?, "1", "{}", read_node.read_log());
+    // Subscriptions and foreign servers still get the variables.
+    let script = "create extension dblink; select dblink_connect('')";
+    assert_error_contains(start_node(&[])?.endpoint.run_sql(script), "service \"undefined\"");
     assert!(read_node.read_log().contains("does not support recovery_target_time"));
     assert_error_contains(read_node.endpoint.run_sql("select pg_promote()"), "postgres promote");
     let primary = database.start_node(&[])?;
@@ -118,5 +129,13 @@ fn read_node_follows_despite_recovery_settings_and_libpq_variables() -> Result<(
     read_node.endpoint.wait_for_replay(&primary.endpoint)?;
     assert_eq!(read_node.endpoint.run_sql("checkpoint; select * from t")?, "1");
     assert!(!read_node.get_data_directory().join("cleanup-ran").exists());
+    Ok(())
+}
+
+#[test]
+fn read_node_is_not_ready_while_its_wal_receiver_cannot_start() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let arguments = ["--read-node", "--timeout=10s", "-cdynamic_library_path=/missing"];
+    assert_error_contains(database.start_node(&arguments), "did not start within 10s");
     Ok(())
 }
