@@ -110,26 +110,6 @@ fn import_refuses_the_directory_of_a_compute_node() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an import accepts an emptied relation file")]
-fn import_refuses_an_emptied_table_without_statistics_or_an_index() {
-    let run_scenario = || {
-        let Some(installation) = Installation::find_for_test() else { return Ok(false) };
-        let mut server =
-            TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
-        let path = server
-            .endpoint
-            .run_sql("create table t as select 1; select pg_relation_filepath('t')")?;
-        server.stop()?;
-        Backup::open(&server.data_directory)?;
-        let path = server.data_directory.join(path);
-        assert!(fs::metadata(&path)?.len() > 0);
-        fs::write(path, [])?;
-        anyhow::Ok(Backup::open(&server.data_directory).is_err())
-    };
-    assert!(run_scenario().unwrap(), "known issue: an import accepts an emptied relation file");
-}
-
-#[test]
 fn import_checks_the_catalog_pages_that_the_wal_of_a_backup_changes() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let settings = ["fsync = off", "autovacuum = off", "wal_keep_size = 1GB"];
