@@ -49,7 +49,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         replicas[0],
         &lineage,
         archive.as_ref(),
-        status.shard_map.as_ref(),
         arguments.are_old_page_servers_stopped,
     )
     .await?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use surgepage_archive::{Archive, ArchiveError};
 use surgepage_client::{Client, ClientError, ClusterConfig};
 use surgepage_config::PageServerConfig;
@@ -11,7 +11,7 @@ use surgepage_format::{Position, compute_checksum};
 use surgepage_log::Limits;
 use surgepage_page_server::has_complete_log;
 use surgepage_protocol::control::log::{
-    ComputeLogChecksum, GetReplicaStatus, ReplicaStatus, VerifyEntries,
+    ComputeLogChecksum, GetLoggedShardMap, GetReplicaStatus, ReplicaStatus, VerifyEntries,
 };
 use surgepage_protocol::control::page_server::{
     GetServerStatus, GetStoredShardMap, ServerStatus, UNVERIFIED_PROBLEM,
@@ -180,7 +180,7 @@ async fn verify_surviving_log(client: &Client, survivor: &ReplicaStatus) -> anyh
 }
 
 /// Checks every page server, and returns the newest shard map that one of them has followed.
-/// `archive` is the result of [`check_archive`], and `logged_map` the map that a log replica serves.
+/// `archive` is the result of [`check_archive`].
 ///
 /// It asks the servers of `cluster.toml`, since the surviving log may not name the newest ones. Only
 /// a server that is not in that map may be down.
@@ -189,7 +189,6 @@ pub async fn check_page_servers(
     survivor: &ReplicaStatus,
     lineage: &Lineage,
     archive: Option<&Archive>,
-    logged_map: Option<&ShardMap>,
     are_old_servers_stopped: bool,
 ) -> anyhow::Result<Option<ShardMap>> {
     let (mut maps, mut failures) = (Vec::new(), Vec::new());
@@ -218,8 +217,18 @@ pub async fn check_page_servers(
         }
     }
     let newest_map = maps.into_iter().max_by_key(|map| map.version);
+    let logged_map = client.call_replica(survivor.id, &GetLoggedShardMap {}).await;
+    let logged_map = logged_map.with_context(|| {
+        format!(
+            "cannot read the shard map of log replica {}, which must run this release",
+            survivor.id
+        )
+    })?;
+    let known_map = logged_map.iter().chain(&newest_map).max_by_key(|map| map.version);
     for (id, error) in failures {
-        let is_removed = newest_map.as_ref().is_some_and(|map| map.find_server(id).is_none());
+        // The surviving log alone may be from before the server was added.
+        let is_removed =
+            newest_map.is_some() && known_map.is_some_and(|map| map.find_server(id).is_none());
         ensure!(is_removed, "page server {id} must be running: {error}");
         eprintln!("page server {id} does not answer, and is not in the shard map; ignoring it");
     }
@@ -227,9 +236,12 @@ pub async fn check_page_servers(
         let node = client.get_config().find_node(NodeId::PageServer(server.id));
         node.map_err(|error| anyhow!("{error}, which is in the shard map"))?;
     }
-    if !are_old_servers_stopped
-        && let Some(map) = newest_map.iter().chain(logged_map).max_by_key(|map| map.version)
-    {
+    if !are_old_servers_stopped {
+        let map = known_map.context(
+            "no node has a shard map, so page servers at other addresses may hold later records; \
+             put back a disk that has one, or stop them for good and add \
+             --old-page-servers-are-stopped",
+        )?;
         conflicts.extend(find_old_process_conflicts(client, map, survivor.log_end, lineage).await?);
     }
     let Some(conflict) = conflicts.first() else { return Ok(newest_map) };
@@ -298,7 +310,7 @@ async fn query_status_at(
     timeout(client.get_timeout(), get_status).await?
 }
 
-/// Returns the conflicts of the processes at those addresses of `map` that `cluster.toml` has replaced.
+/// Returns the conflicts of the processes at those addresses of `map` that `cluster.toml` lacks.
 /// It fails if one does not answer, since that may be paused or cut off.
 async fn find_old_process_conflicts(
     client: &Client,
@@ -309,7 +321,7 @@ async fn find_old_process_conflicts(
     let mut conflicts = Vec::new();
     for ServerEntry { id, address, .. } in &map.servers {
         let node = client.get_config().find_node(NodeId::PageServer(*id));
-        if node.is_ok_and(|node| node.address != address) {
+        if !node.is_ok_and(|node| node.address == address) {
             let (status, _) = query_status_at(client, *id, address).await.map_err(|error| {
                 anyhow!(
                     "the old process of page server {id} at {address} may hold later records: \

@@ -6,6 +6,7 @@ use std::time::Duration;
 use surgepage_archive::{Archive, SegmentBuilder, SnapshotWriter, StoredPage};
 use surgepage_client::{ClusterConfig, PageId, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId, PortReservation};
+use surgepage_log_server::get_witness_path;
 use surgepage_protocol::control::log::{ForceTrust, GetSavedPosition, JoinRecovery, ReplicaStatus};
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::shard::ShardId;
@@ -406,7 +407,6 @@ async fn check_replaced_page_server(is_survivor_rebooted: bool) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a forced recovery knows no old page server")]
 async fn old_page_servers_are_not_taken_for_lost_if_all_are_replaced_after_a_reboot() {
     let mut cluster = LogCluster::start().await;
     cluster.start_and_wait().await;
@@ -422,12 +422,13 @@ async fn old_page_servers_are_not_taken_for_lost_if_all_are_replaced_after_a_reb
     };
     cluster.cluster.update_config(replace_servers).unwrap();
     start_at_configured_addresses(&cluster).await;
-    let output =
-        cluster.run_command(&["log", "force-recover", "--accept-loss-after", &end.to_string()]);
-    assert_ne!(
-        output.exit_code,
-        Some(0),
-        "known issue: a forced recovery knows no old page server"
-    );
-    output.expect_error(1, "--old-page-servers-are-stopped");
+    let arguments = ["log", "force-recover", "--accept-loss-after", &end.to_string()];
+    cluster.run_command(&arguments).expect_error(1, "the old process of page server 0");
+
+    cluster.list_replicas().into_iter().for_each(|id| cluster.wipe_replica(id));
+    cluster.kill_all();
+    // The witness keeps the empty replicas from beginning a log, which would have a shard map.
+    std::fs::write(get_witness_path(cluster.get_config(), ReplicaId(0)).unwrap(), "").unwrap();
+    start_at_configured_addresses(&cluster).await;
+    cluster.run_command(&arguments).expect_error(1, "no node has a shard map");
 }
