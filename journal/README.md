@@ -11,6 +11,8 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Consensus: our own Raft core, and the stale-disk rule](design/log/log-consensus.md)
 - [The log's segment format](design/log/log-segments.md)
 - [Telling a lost log file from a trim](design/log/log-file-loss.md)
+- [Who may begin a log](design/log/log-creation.md)
+- [Late evidence of lost records stops the log](design/log/late-evidence-of-loss.md)
 - [Log throughput and fan-out](design/log/log-throughput.md)
 - [Fan-out to many workers](design/log/fan-out.md)
 - [Relays](design/log/relays.md)

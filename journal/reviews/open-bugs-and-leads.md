@@ -8,23 +8,18 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Bug | Cause | What a fix needs |
 |---|---|---|
 | A trimmed log and a lost archive | The replicas keep only the metadata of the import or restore. | Each new metadata snapshot and its WAL on the replicas. |
-| Two older log disks | Every disk and process is exactly as after a reboot before the append. | No fix is possible. See ../bugs/log/bug-history-known-2-two-older-disks.md and ../bugs/log/bug-log-bit-flip-taken-for-torn-tail.md. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | An unverified snapshot, and unindexed objects | Nothing records which pages or objects there should be. | A refusal, which would make most archives of earlier releases unusable (../bugs/archive/bug-earlier-archives-cannot-be-verified.md). |
 | An emptied relation file | The catalogs give only an estimate of a relation's size. | A manifest. |
 | A cut of a file's newest pages | See ../bugs/postgres/bug-pgmeta-truncated-relation-file.md. | A journal line for each extension, which a full disk cannot take. |
-| Zeros after an import | See ../bugs/postgres/bug-wal-continuity-across-batches.md. | The WAL's state as a fixed setting. |
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A stream without retention | See ../bugs/postgres/bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
-| 32 spare files of 0.1.0 | See ../bugs/log/bug-log-missing-segment-of-first-release.md. | No fix is possible. |
 | A copy of the only replica | See ../bugs/log/bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
-| A witness on the data's mount | See ../bugs/log/bug-witness-on-data-mount.md. | A writable directory on another mount. |
 | Slots' WAL beyond 1 GiB | See ../bugs/postgres/bug-pgmeta-new-primary-lacks-slot-wal.md. | A start that waits for all of it. |
 | A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
 | A clone in a claim | See ../bugs/log/bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
 | A former directory in a claim | See ../bugs/log/bug-claim-trusts-outdated-directory.md. | `--accept-loss-after` for all stopped replicas, which breaks every documented move. |
 | Slow subscribers | See ../bugs/log/bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
-| Unknown old page servers | See ../bugs/operations/bug-force-recover-takes-absence-for-loss.md. | The survivor's stored shard map, or a refusal without any map. |
 | A snapshot of lost or replaced WAL | See ../bugs/postgres/bug-snapshot-of-overwritten-wal.md and ../bugs/postgres/bug-old-primary-publishes-lost-metadata.md. | The log's lineage in the archive, and an origin in each snapshot, which earlier releases did not write. |
 | A deleted shutdown manifest | See ../bugs/postgres/bug-lost-shutdown-snapshot-empties-unlogged-tables.md. | A record of the upload in another object. |
 | A late segment | See ../bugs/log/bug-replaced-replica-uploads-lost-records.md. | An epoch in each segment, which changes the format. |
@@ -99,7 +94,6 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - After earlier moves, a replica that stays and keeps its old `cluster.toml` during a claim made a new client fail until it restarted. Seen once; def0f19 served.
 - Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
 - If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
-- A renewal may move a lease back to the horizon without the check of the workers' `oldest_readable` that a new lease gets.
 - Seen: `status` warns `server_behind` for a drained server without shards.
 
 ### Page servers

@@ -12,34 +12,6 @@ from surgepage import Batch
 
 
 @known_issue
-def test_record_survives_two_older_disks_when_no_process_knows_of_it() -> None:
-    with Cluster(replica_count=3) as cluster:
-        cluster.append_batch(Batch().write((1, 0), 0, b"old"))
-        for node in cluster.replicas:
-            cluster.run_command("ok-to-stop", "--wait=100s", f"log-replica:{node.id}")
-        for node in cluster.replicas + cluster.servers:
-            node.kill_process()
-        majority = cluster.replicas[:2]
-        # Restoring the archive too has the effect of a failure before the upload.
-        directories = [cluster.archive_directory, *(node.data_directory for node in majority)]
-        for directory in directories:
-            shutil.copytree(directory, directory.with_suffix(".copy"))
-        for node in majority:
-            node.start_process()
-        end = cluster.append_batch(Batch().write((1, 0), 0, b"new"))
-        for node in majority:
-            node.kill_process()
-        for directory in directories:
-            shutil.rmtree(directory)
-            directory.with_suffix(".copy").rename(directory)
-        cluster.remove_marks()
-        for node in cluster.replicas:
-            node.start_process()
-        saved = cluster.create_client().get_saved_position()
-        check_promise(saved >= end, f"{end} was acknowledged, but the log ends at {saved}")
-
-
-@known_issue
 def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start() -> None:
     with Cluster(replica_count=3, server_count=1, copies=1, history="1s") as cluster:
         cluster.wait_until_archived(cluster.append_batch(Batch().write((1, 0), 0, b"x")))

@@ -6,6 +6,6 @@
 - **Fix:** the replica also writes the witness beside `cluster.toml`, at its next start if the log exists already. An empty replica that finds either begins no log.
 - **Test:** `replica_begins_no_log_if_its_witness_was_on_the_missing_mount`.
 - **Cost:** to begin an empty log under the same `cluster_id`, the operator deletes both files.
-- **Still open:** the directory of `cluster.toml` is read-only too (`replica_begins_no_log_if_it_could_write_only_to_the_missing_mount`). Everything that the replica could write
-  is then on the missing mount, so its machine equals one before the first start, and no check at that time can differ.
+- **With a read-only directory of `cluster.toml`,** everything that the replica could write is on the missing mount, so its machine equals one before the first start.
+  It then waits for [`log create`](../../design/log/log-creation.md).
 - **Rejected:** refusing a `--witness-dir` on the data's file system. That would refuse every host with one disk, and the units of `init` wherever the data is under `/var`.

@@ -10,5 +10,6 @@ Models reading the command found these, and the tests reproduced them.
 
 - **Cost:** with a lost archive, `archive create` now precedes the recovery. A page server on a new machine needs one more option. A run that relies on the archive reads each
   snapshot since the horizon once more.
-- **Remaining:** if the survivor has rebooted and every page server is replaced, no process gives the command a shard map, so it knows no old address
-  (`old_page_servers_are_not_taken_for_lost_if_all_are_replaced_after_a_reboot`, which is expected to fail).
+- **Later fix:** if the survivor had rebooted and every page server was replaced, no process gave the command a shard map, so it knew no old address. The survivor now returns
+  the last map in its log (`get_logged_shard_map`), and without any map the command refuses (`old_page_servers_are_not_taken_for_lost_if_all_are_replaced_after_a_reboot`).
+  It also queries the servers of that map whose ids `cluster.toml` no longer has.

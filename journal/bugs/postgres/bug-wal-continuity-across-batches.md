@@ -27,7 +27,9 @@ the position of the abandoned record (`first_record_after_a_segment_switch_can_b
 **The stream.** It saved a zeroed first page after an import that ended at a page boundary, because it assumed padding there as the log does. It already reads
 the log's last records to compare them with the primary's, and now takes that state from them (`stream_refuses_a_zeroed_first_page_after_an_import`).
 
-**Limit.** The log still saves zeros that another writer puts at the start of that first batch (`zeroed_wal_page_is_refused_after_an_import`).
+**Later fix.** The log still saved zeros that another writer put at the start of that first batch. It now refuses them, unless the writer has called `declare_log_tail`
+(`zeroed_wal_page_is_refused_after_an_import`). The stream declares padding from the log's last records, and a primary if its recovery ended after the log's end.
+The request stores the existing annotation, so it survives an election and needs no new entry. A parameter of `open_writer` could not carry it: the writer learns the log's end from that reply.
 
 **Failed attempt.** The log was changed to accept those zeros only together with the next record, whose `xl_prev` proves that they replace nothing. It then refused valid
 batches of padding in `cuts_valid_batches_from_any_chunks_and_resumes_after_each`. Writers cannot avoid those: padding can have 1 GiB, and a batch 20 MiB.
