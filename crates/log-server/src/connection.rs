@@ -23,6 +23,9 @@ use surgepage_protocol::control::log::{
     GetSavedPosition, GetShardMap, GetShardMapVersion, JoinRecovery, OfferShardMap, OpenWriter,
     ProbeReplicaMove, ReleaseLease, SetReplicaAddress, Subscribe, Unsubscribe, VerifyEntries,
 };
+use surgepage_protocol::control::metadata::{
+    GetMetadata, GetMetadataProgress, ReadMetadataObject, SetMetadata,
+};
 use surgepage_protocol::control::multiplexing::{AcknowledgeFrames, EnableMultiplexing};
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::overrides::ChangeOverrides;
@@ -335,6 +338,15 @@ impl Session {
                 let reply = archive::get_membership(handle, call.parse_params()?).await;
                 self.answer_call(request_id, call, |_: GetArchiveMembership| reply)
             }
+            GetMetadataProgress::METHOD => {
+                self.answer_call(request_id, call, |GetMetadataProgress {}| {
+                    Ok(handle.0.metadata_copy.borrow().attempted_snapshot.clone())
+                })
+            }
+            ReadMetadataObject::METHOD => {
+                let reply = archive::read_metadata_object(handle, call.parse_params()?).await;
+                self.answer_call(request_id, call, |_: ReadMetadataObject| reply)
+            }
             InjectFault::METHOD => self.answer_call(request_id, call, |request| {
                 fault::inject_fault(handle.get_config(), request)
             }),
@@ -462,6 +474,8 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
         ReportClient::METHOD => Request::ReportClient(Box::new(call.parse_params()?)),
         LimitClient::METHOD => Request::LimitClient(call.parse_params()?),
         ListClients::METHOD => Request::ListClients,
+        SetMetadata::METHOD => Request::SetMetadata(call.parse_params()?),
+        GetMetadata::METHOD => Request::GetMetadata,
         ListLeases::METHOD => Request::ListLeases,
         AcquireLease::METHOD => Request::AcquireLease(call.parse_params()?),
         ChangeOverrides::METHOD => Request::ChangeOverrides(call.parse_params()?),

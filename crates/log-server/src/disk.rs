@@ -21,7 +21,7 @@ use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
-use crate::archive::measure_mirror;
+use crate::archive::measure_objects;
 
 /// The version in `identity.toml`. Releases before 0.3.0 take an entry that they cannot decode for
 /// a torn write, and ignore `cluster_version`, so they must refuse the directory.
@@ -107,7 +107,7 @@ impl FileDisk {
     pub(crate) fn compute_capacity(&self, segment_bytes: usize) -> io::Result<u64> {
         let allocated_bytes = (self.list_segment_files()?.len() * segment_bytes) as u64;
         let quota_bytes =
-            self.max_log_bytes.saturating_sub(measure_mirror(self.directory.get_path()));
+            self.max_log_bytes.saturating_sub(measure_objects(self.directory.get_path()));
         Ok((allocated_bytes + self.directory.get_disk_space()?.free_bytes)
             .min(quota_bytes.max(MIN_LOG_SIZE.0)))
     }

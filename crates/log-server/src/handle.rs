@@ -24,7 +24,7 @@ use surgepage_transport::{Connection, Connector, Endpoint, TransportError, parse
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::archive::ArchiveLink;
+use crate::archive::{ArchiveLink, MetadataCopyStatus};
 use crate::disk::FileDisk;
 use crate::driver::{Driver, Responder};
 use crate::epoch::check_peer_epoch;
@@ -70,6 +70,7 @@ pub(crate) struct LogNode {
     pub disk_problems: ProblemSet,
     pub warnings: watch::Sender<Vec<Warning>>,
     pub archive: ArchiveLink,
+    pub metadata_copy: watch::Sender<MetadataCopyStatus>,
     pub shard_maps: ShardMapCache,
     pub placement_status: watch::Sender<Option<PlacementStatus>>,
 }
@@ -119,6 +120,7 @@ impl LogHandle {
             disk_problems: ProblemSet::default(),
             warnings: watch::Sender::default(),
             archive: ArchiveLink::new(),
+            metadata_copy: watch::Sender::default(),
             shard_maps: ShardMapCache::default(),
             placement_status: watch::Sender::default(),
         })))

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use surgepage_format::Position;
 use surgepage_log::{Limits, Replica};
 
 use crate::LogHandle;
@@ -18,6 +19,11 @@ pub(crate) async fn run_maintenance(handle: &LogHandle) -> io::Error {
     let (mut had_space, mut next_capacity_time) = (true, Instant::now());
     loop {
         let trim_position = handle.inspect_replica(Replica::get_trim_position);
+        // A full log keeps nothing for the metadata, so that it never stops writers.
+        let metadata_start = handle.inspect_replica(|replica| {
+            let record = replica.get_log().get_state().get_metadata().filter(|_| had_space);
+            record.map_or(Position::MAX, |record| record.state.log_start)
+        });
         let is_capacity_due = Instant::now() >= next_capacity_time;
         if is_capacity_due {
             next_capacity_time = Instant::now() + CAPACITY_INTERVAL;
@@ -35,7 +41,9 @@ pub(crate) async fn run_maintenance(handle: &LogHandle) -> io::Error {
                     node.storage.remove_spare_file()?;
                 }
             }
-            node.storage.trim_segments(trim_position)?;
+            let max_bytes = node.gauges.capacity_bytes.load(Relaxed) / 2;
+            let metadata_start = node.storage.limit_retained_start(metadata_start, max_bytes);
+            node.storage.trim_segments(trim_position.min(metadata_start))?;
             node.storage.reserve_space()
         });
         let has_space = match result.await {

@@ -31,6 +31,7 @@ pub(crate) async fn sample_warnings(handle: LogHandle) {
         let mut warnings = handle.inspect_replica(Replica::list_warnings);
         let status = handle.get_replica_status();
         warnings.extend(stall);
+        warnings.extend(crate::archive::find_metadata_warning(&handle));
         if status.leader != Some(status.id) {
             election_time = Instant::now();
         } else if election_time.elapsed() >= FIRST_REPORT_TIMEOUT {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, TailState};
 use surgepage_protocol::control::clients::{ClientLimit, list_limit_names};
 use surgepage_protocol::control::holders::Holder;
+use surgepage_protocol::control::metadata::{MetadataRecord, SetMetadata};
 use surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{DecodeError, LeaseId, ProtocolVersion, ReplicaId, WriterId};
@@ -39,6 +40,8 @@ pub(crate) enum Annotation {
     TruncationEnd(Position),
     TrimPosition(Position),
     MemoryHeadroom(u64),
+    /// The epoch, and the change.
+    Metadata(u64, SetMetadata),
     Tail(Position, TailState),
 }
 
@@ -83,6 +86,8 @@ pub(crate) struct Annotations {
     /// Every in-sync worker had this many bytes for new pages after the last batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memory_headroom: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metadata: Option<MetadataRecord>,
     /// The record format's state after the batch that ends at the position. A leader of an earlier
     /// release appends without updating it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -139,6 +144,11 @@ impl Annotations {
             Annotation::MemoryHeadroom(byte_count) => self.memory_headroom = Some(byte_count),
             Annotation::Tail(end, state) => self.tail = Some((end, state)),
             Annotation::TrimPosition(position) => self.trim_position = position,
+            Annotation::Metadata(epoch, SetMetadata { writer, sequence, state, snapshots }) => {
+                let previous_snapshots = self.metadata.take().map(|record| record.snapshots);
+                let snapshots = snapshots.or(previous_snapshots).unwrap_or_default();
+                self.metadata = Some(MetadataRecord { epoch, writer, sequence, state, snapshots });
+            }
             Annotation::EndedKey(key) => {
                 self.ended_keys.truncate(MAX_SESSIONS - 1);
                 self.ended_keys.push_front(key);

@@ -10,6 +10,7 @@ use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, ConfirmAppend, DeclareLogTail, OpenWriter, OpenedWriter,
     ReleaseLease, SavedPosition,
 };
+use surgepage_protocol::control::metadata::{MetadataRecord, SetMetadata};
 use surgepage_protocol::control::overrides::ChangeOverrides;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 use surgepage_protocol::message::{Append, Appended};
@@ -44,6 +45,8 @@ pub enum Request {
     ReportClient(Box<ReportClient>),
     LimitClient(LimitClient),
     ListClients,
+    SetMetadata(SetMetadata),
+    GetMetadata,
     ReportProgress(ReportProgress),
     /// Replaces the shard map, if the new version is exactly one more than the current one.
     ReplaceShardMap(EncodedShardMap),
@@ -97,6 +100,7 @@ pub enum Response {
     Progress(ProgressReply),
     ReadAllowance(ReadAllowance),
     Clients(Vec<ClientEntry>),
+    Metadata(Option<Box<MetadataRecord>>),
     Done,
 }
 

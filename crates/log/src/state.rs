@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::holders::{WriterEntry, WriterMode};
 use surgepage_protocol::control::log::BatchId;
+use surgepage_protocol::control::metadata::MetadataRecord;
 use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
@@ -91,6 +92,11 @@ impl LogState {
     /// Returns the version that every log replica and page server has.
     pub fn get_cluster_version(&self) -> ProtocolVersion {
         self.get_annotations().cluster_version
+    }
+
+    /// Returns the exclusive writer's metadata.
+    pub fn get_metadata(&self) -> Option<&MetadataRecord> {
+        self.get_annotations().metadata.as_ref()
     }
 
     /// Returns the shard map.
@@ -300,6 +306,7 @@ impl LogState {
             session.recent_results.pop_front();
         }
         session.recent_results.push_back(Appended { start: batch.start, end: batch.get_end() });
+        self.json.annotations.metadata.take_if(|record| record.writer != batch.writer);
         let checksums = self.json.annotations.batch_checksums.entry(batch.writer).or_default();
         checksums.push_checksum(batch.sequence, compute_checksum(batch.records));
     }

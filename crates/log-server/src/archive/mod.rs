@@ -6,7 +6,9 @@ mod delays;
 mod health;
 mod link;
 mod membership;
+mod metadata_copy;
 mod mirror;
+mod object_directory;
 mod ownership;
 mod ownership_record;
 mod upload;
@@ -22,7 +24,10 @@ use tokio::time::sleep;
 use self::health::ArchiveHealth;
 pub(crate) use self::link::ArchiveLink;
 pub(crate) use self::membership::get_membership;
-pub(crate) use self::mirror::measure_mirror;
+pub(crate) use self::metadata_copy::{
+    MetadataCopyStatus, find_metadata_warning, read_metadata_object,
+};
+pub(crate) use self::object_directory::measure_objects;
 pub(crate) use self::ownership::{announce_claim, call_peer, confirm_owner};
 use crate::LogHandle;
 
@@ -66,6 +71,7 @@ pub(crate) async fn run_archive(handle: &LogHandle, config: &ArchiveConfig) {
         verify::follow_saved_log(handle),
         membership::acquire_membership(handle),
         membership::wait_for_serving_peer(handle),
+        metadata_copy::copy_metadata(handle),
         refresh_health(handle),
         run_retention(handle, config.retention),
         estimate_time_left(handle),

@@ -8,6 +8,7 @@ mod commit_latency;
 mod full_log;
 mod group_commit;
 mod lost_log;
+mod metadata;
 mod overrides;
 mod oversized_batches;
 mod problems;
@@ -343,6 +344,12 @@ impl LeaderService {
                     self.clients.update_shares(now, state.get_annotations());
                     Response::Done
                 }),
+            Request::SetMetadata(request) => {
+                self.set_metadata(request, consensus).map(|()| Response::Done)
+            }
+            Request::GetMetadata => {
+                Ok(Response::Metadata(self.proposer.state.get_metadata().cloned().map(Box::new)))
+            }
             Request::ListClients => return Some(Ok(Response::Clients(self.list_clients()))),
             Request::ReplaceShardMap(map) => self.replace_shard_map(map),
         };

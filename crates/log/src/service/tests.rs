@@ -4,6 +4,7 @@ mod clients;
 mod cluster_version;
 mod log_creation;
 mod lost_log;
+mod metadata;
 mod oversized_batches;
 mod sessions;
 

@@ -31,6 +31,14 @@ impl LogStorage {
         self.recycle_retired_files()
     }
 
+    /// Returns `position`, or a later one if the segments from there on take over `max_bytes`.
+    pub fn limit_retained_start(&self, position: Position, max_bytes: u64) -> Position {
+        let catalog = self.lock_catalog();
+        let max_count = (max_bytes / self.segment_bytes as u64).max(1) as usize;
+        let first_segment = catalog.segments.iter().rev().nth(max_count - 1);
+        position.max(first_segment.map_or(position, |first| first.record.header.previous.position))
+    }
+
     /// Durably makes the segment `sequence` the first, and retires the earlier ones.
     pub(super) fn save_log_start(&self, sequence: u64) -> io::Result<()> {
         let _guard = self.predecessor_lock.lock();

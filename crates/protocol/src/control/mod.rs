@@ -9,6 +9,7 @@ pub mod discovery;
 pub mod holders;
 pub mod leader_health;
 pub mod log;
+pub mod metadata;
 pub mod multiplexing;
 pub mod node;
 pub mod overrides;

@@ -65,9 +65,13 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "close_writer",
             "confirm_append",
             "forward_to_leader",
+            "get_metadata",
+            "get_metadata_progress",
             "open_writer",
+            "read_metadata_object",
             "renew_writer",
-            "report_writer_partition"
+            "report_writer_partition",
+            "set_metadata",
         ]
     );
     assert_eq!(

@@ -53,6 +53,11 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "confirm_archive_owner" | "get_archive_membership" => {
             json!({"replica": 1, "incarnation": 1, "archive_id": uuid::Uuid::nil()})
         }
+        "read_metadata_object" => json!({"name": "chunks/1"}),
+        "set_metadata" => json!({
+            "writer": 1, "sequence": 1, "state": {"value": "", "objects": ["a"], "log_start": 0},
+            "snapshots": [{"name": "a", "objects": ["a"], "replay_start": 0, "value": ""}],
+        }),
         "fetch_entry" => json!({"index": 1}),
         "verify_entries" => json!({"after_index": 0}),
         "compute_log_checksum" => json!({"start": 0, "end": 1}),
