@@ -1,5 +1,6 @@
 //! The handle of an archive, its identity, and small named objects.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use uuid::Uuid;
 
 use crate::backend::{Backend, MAX_SMALL_REQUESTS_IN_FLIGHT};
 use crate::envelope::{Envelope, FORMAT_VERSION, HEADER_BYTES};
+use crate::lineage_filter::LineageCache;
 use crate::paths::IDENTITY_PATH;
 use crate::{ArchiveError, ReadCounters};
 
@@ -55,6 +57,7 @@ pub struct Archive {
     pub(crate) config: ArchiveConfig,
     pub(crate) cluster_id: Uuid,
     pub(crate) identity: Identity,
+    pub(crate) lineage_cache: Arc<LineageCache>,
 }
 
 impl Archive {
@@ -178,7 +181,13 @@ impl Archive {
             indexes_objects: true,
         };
         let backend = Backend::open(config.clone(), may_create).await?;
-        Ok(Self { backend, config, cluster_id: cluster.cluster_id, identity })
+        Ok(Self {
+            backend,
+            config,
+            cluster_id: cluster.cluster_id,
+            identity,
+            lineage_cache: Arc::default(),
+        })
     }
 
     /// Adopts the stored identity, which `archive create` may have replaced.
@@ -194,6 +203,9 @@ impl Archive {
         let stored: Identity = serde_json::from_slice(&body)
             .map_err(|error| ArchiveError::corrupt(IDENTITY_PATH, error))?;
         self.backend.identity_body = Some(body);
+        if self.identity.archive_id != stored.archive_id {
+            self.lineage_cache = Arc::default();
+        }
         self.identity.archive_id = stored.archive_id;
         self.identity.import_source.clone_from(&stored.import_source);
         self.identity.first_archived = stored.first_archived;

@@ -71,6 +71,14 @@ impl Archive {
         &self,
         position: Position,
     ) -> Result<Vec<SnapshotName>, ArchiveError> {
+        self.remove_lost_objects(self.list_all_snapshots(position).await?).await
+    }
+
+    /// Like [`Self::list_snapshots`], with the snapshots of lost logs.
+    pub(crate) async fn list_all_snapshots(
+        &self,
+        position: Position,
+    ) -> Result<Vec<SnapshotName>, ArchiveError> {
         let objects = self.list_directory(&MANIFEST_DIRECTORY.into()).await?;
         let names = objects.iter().filter_map(|object| SnapshotName::from_path(&object.location));
         let mut names: Vec<_> = names.filter(|name| name.end <= position).collect();

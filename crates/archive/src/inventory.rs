@@ -1,14 +1,14 @@
 //! Reports which positions an archive can restore.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use object_store::ObjectMeta;
 use serde::Serialize;
 use surgepage_format::Position;
 
-use crate::log_segment::{LOG_START_PATH, SegmentRange};
+use crate::log_segment::LOG_START_PATH;
 use crate::paths::IDENTITY_PATH;
-use crate::{Archive, ArchiveError};
+use crate::segment_name::get_latest_write_time;
+use crate::{Archive, ArchiveError, SegmentRange, StoredSegment};
 
 /// The positions that an archive can restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -24,7 +24,8 @@ impl Archive {
     pub async fn find_restorable_range(&self) -> Result<RestorableRange, ArchiveError> {
         let log_start = self.read_log_start().await?;
         let mut runs = vec![SegmentRange { start: log_start, end: log_start }];
-        for mut run in self.list_segments_before(Position::MAX).await? {
+        for StoredSegment { range: mut run, .. } in self.list_segments_before(Position::MAX).await?
+        {
             while let Some(previous) = runs.pop_if(|previous| previous.end >= run.start) {
                 run.start = run.start.min(previous.start).max(log_start);
                 run.end = run.end.max(previous.end);
@@ -120,20 +121,10 @@ impl Archive {
         &self,
         time: SystemTime,
     ) -> Result<Option<Position>, ArchiveError> {
-        let directories = self.list_log_directories().await?;
-        let (mut low, mut high, mut position) = (0, directories.len(), None);
-        while low < high {
-            let middle = low.midpoint(high);
-            let mut objects = self.list_directory(&directories[middle]).await?;
-            objects.retain(|object| is_written_by(object, time));
-            match objects
-                .iter()
-                .filter_map(|object| SegmentRange::from_path(&object.location))
-                .max()
-            {
-                Some(range) => (low, position) = (middle + 1, Some(range.end)),
-                None => high = middle,
-            }
+        // In a copy of the archive, only stamped segments keep their times. They follow the others.
+        let mut position = self.search_segment_times(time, true).await?;
+        if position.is_none() {
+            position = self.search_segment_times(time, false).await?;
         }
         if position.is_none() {
             // The log had reached its start by the time that the start was recorded.
@@ -142,17 +133,36 @@ impl Archive {
                 None => self.backend.find_metadata(&IDENTITY_PATH.into()).await?,
                 object => object,
             };
-            position = object.filter(|object| is_written_by(object, time)).map(|_| log_start);
+            let is_recorded = object.is_some_and(|object| get_latest_write_time(&object) <= time);
+            position = is_recorded.then_some(log_start);
         }
         if let Some(position) = position {
             self.check_upload_delays(position).await?;
         }
         Ok(position)
     }
-}
 
-fn is_written_by(object: &ObjectMeta, time: SystemTime) -> bool {
-    // S3 rounds a modification time down to whole seconds.
-    let is_rounded = object.last_modified.timestamp_subsec_nanos() == 0;
-    SystemTime::from(object.last_modified) + Duration::from_secs(is_rounded.into()) <= time
+    /// Returns the last end of a segment whose time is at or before `time`. It searches either the
+    /// segments that have a stamp, or the others.
+    async fn search_segment_times(
+        &self,
+        time: SystemTime,
+        is_stamped: bool,
+    ) -> Result<Option<Position>, ArchiveError> {
+        let directories = self.list_log_directories().await?;
+        let (mut low, mut high, mut position) = (0, directories.len(), None);
+        while low < high {
+            let middle = low.midpoint(high);
+            let mut segments = self.list_directory_segments(&directories[middle]).await?;
+            let precedes_stamps = segments.last().is_some_and(|last| last.stamp.is_none());
+            segments
+                .retain(|segment| segment.stamp.is_some() == is_stamped && segment.time <= time);
+            match segments.last() {
+                Some(last) => (low, position) = (middle + 1, Some(last.range.end)),
+                None if is_stamped && precedes_stamps => low = middle + 1,
+                None => high = middle,
+            }
+        }
+        Ok(position)
+    }
 }

@@ -3,19 +3,22 @@
 //! | Object | Content |
 //! |---|---|
 //! | `identity` | The ids of the cluster and the archive, and whether it began with an import. |
-//! | `owners/GENERATION` | The epoch and the replicas of the log that may write the archive. |
+//! | `owners/GENERATION` | The log that may write the archive, and its lineage. |
 //! | `replaced-logs/REPLICA` | Where the log of a replica ends that a claim has replaced. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
-//! | `log/DIRECTORY/END-START` | The batches from `START` to `END`. |
+//! | `log/DIRECTORY/END-START-ORIGIN-TIME` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
 //! | `delays/END-START` | Says that the log from `START` to `END` was uploaded late. |
 //! | `ages` | The running time since earlier ends of the log, and the last known pins. |
 //! | `pins/NAME` | A position after which retention keeps the log. |
 //! | `packs/ID/INDEX` | Page images of one snapshot. |
-//! | `manifests/END-START-FIRST-LAST-ID` | A snapshot's shards and their offsets in its packs. |
+//! | `manifests/END-START-FIRST-LAST-ID-ORIGIN` | A snapshot's shards and their offsets in its packs. |
 //! | `shard-log/indexes/CHUNK`, `shard-log/packs/CHUNK/START-INDEX` | Recent log, by shard. |
 //! | `objects/NAME` | A small object of a database engine. |
 //! | `object-index/GENERATION`, `object-index/head` | The names of those that a restore copies. |
+//!
+//! `ORIGIN` is the epoch and the term that wrote `END`. Listings omit the objects whose origin is
+//! outside the owner's lineage. Imports, and releases up to 0.2.0, write no `ORIGIN` or `TIME`.
 //!
 //! Every object has a format version, the archive's id and checksums, and appears atomically.
 
@@ -28,9 +31,11 @@ mod error;
 mod export;
 mod import;
 mod inventory;
+mod lineage_filter;
 mod log_checksums;
 mod log_download;
 mod log_segment;
+mod log_upload;
 mod object_index;
 mod owner;
 mod page_directory;
@@ -41,6 +46,7 @@ mod reconstruct;
 mod reconstruct_options;
 mod record_spill;
 mod retention;
+mod segment_name;
 mod selected_pages;
 mod shard_log;
 mod shard_tasks;
@@ -56,16 +62,17 @@ pub use error::ArchiveError;
 pub use export::{export_pages, find_interrupted_export};
 pub use import::{Extent, PageSource, import_pages, restore_cluster};
 pub use inventory::RestorableRange;
+pub use lineage_filter::format_origin;
 pub use log_checksums::{BatchChecksum, LogChecksums};
-pub use log_segment::{
-    Batch, LogUploader, SEGMENT_BYTES, SegmentBuilder, SegmentRange, StoredSegment,
-};
+pub use log_segment::{Batch, SEGMENT_BYTES};
+pub use log_upload::{LogUploader, SegmentBuilder};
 pub use owner::Claimant;
 pub use page_directory::PageDirectory;
 pub use page_window::PageHistory;
 pub use reconstruct::{LogReconstructor, Reconstruction};
 pub use reconstruct_options::ReconstructOptions;
 pub use retention::UnrecordedTime;
+pub use segment_name::{SegmentRange, SegmentStamp, StoredSegment};
 pub use selected_pages::SelectedPages;
 pub use shard_log::compute_chunk_bytes;
 pub use shard_tasks::TransferSummary;

@@ -76,12 +76,12 @@ impl Archive {
     pub async fn find_mismatched_segments(
         &self,
         segments: Vec<(StoredSegment, BatchChecksum)>,
-    ) -> Result<Vec<SegmentRange>, ArchiveError> {
+    ) -> Result<Vec<StoredSegment>, ArchiveError> {
         let checks = stream::iter(segments).map(async |(segment, batches)| {
-            Ok((!self.has_checksum(segment, batches).await?).then_some(segment.range))
+            Ok((!self.has_checksum(segment, batches).await?).then_some(segment))
         });
         let results = checks.buffered(MAX_SMALL_REQUESTS_IN_FLIGHT);
-        results.try_filter_map(async |range| Ok(range)).try_collect().await
+        results.try_filter_map(async |segment| Ok(segment)).try_collect().await
     }
 
     async fn has_checksum(
@@ -89,7 +89,7 @@ impl Archive {
         segment: StoredSegment,
         batches: BatchChecksum,
     ) -> Result<bool, ArchiveError> {
-        let path = segment.range.to_path();
+        let path = segment.to_path();
         let envelope = self.get_envelope(&path);
         let prefix = [envelope.id.as_bytes(), &segment.range.start.0.to_le_bytes()[..]].concat();
         let prefix_checksum = compute_checksum(&prefix);

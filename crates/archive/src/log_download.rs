@@ -4,7 +4,9 @@ use futures_util::{StreamExt, stream};
 use surgepage_protocol::shard::ShardSet;
 
 use crate::record_spill::RecordSpill;
-use crate::{Archive, ArchiveError, Batch, ReconstructOptions, SEGMENT_BYTES, SegmentRange};
+use crate::{
+    Archive, ArchiveError, Batch, ReconstructOptions, SEGMENT_BYTES, SegmentRange, StoredSegment,
+};
 
 const MAX_SEGMENT_READS_IN_FLIGHT: usize = 8;
 
@@ -55,22 +57,29 @@ pub async fn download_segments(
     let SegmentRange { start: mut cursor, end } = range;
     let read_count =
         (spill.max_buffered_bytes / SEGMENT_BYTES as usize).clamp(1, MAX_SEGMENT_READS_IN_FLIGHT);
-    let mut previous_batches = Vec::new();
+    let mut previous = None::<(StoredSegment, Vec<Batch>)>;
     while cursor < end {
         let mut segments = archive.list_next_segments(cursor).await?;
         if segments.is_empty() {
             return Err(archive.explain_missing_log(cursor, end).await);
         }
+        if let Some((segment, _)) = &previous
+            && archive.remove_lost_objects(vec![*segment]).await?.is_empty()
+        {
+            return Err(ArchiveError::Invalid(format!(
+                "a forced recovery has replaced the log at position {cursor} during this read"
+            )));
+        }
         segments.retain(|segment| segment.range.start < end);
         let mut next_starts =
             Vec::from_iter(segments.iter().skip(1).map(|segment| segment.range.start)).into_iter();
-        let reads = segments.into_iter().map(|segment| async move {
-            (segment.range.end, archive.read_segment(segment.range).await)
-        });
+        let reads = segments
+            .into_iter()
+            .map(|segment| async move { (segment, archive.read_segment(segment).await) });
         let mut segments = stream::iter(reads).buffered(read_count);
-        while let Some((segment_end, result)) = segments.next().await {
+        while let Some((segment, result)) = segments.next().await {
             let next_start = next_starts.next();
-            let batches = match result {
+            let mut current = match result {
                 // The next segment, of another uploader, holds the same records.
                 Err(ArchiveError::Corrupt { .. })
                     if next_start.is_some_and(|start| start <= cursor) =>
@@ -78,11 +87,11 @@ pub async fn download_segments(
                     continue;
                 }
                 // An earlier segment held all its records.
-                Err(error) if error.is_damage() && segment_end <= cursor => continue,
-                result => result?,
+                Err(error) if error.is_damage() && segment.range.end <= cursor => continue,
+                result => (segment, result?),
             };
-            check_overlap(&previous_batches, &batches)?;
-            for batch in &batches {
+            previous.iter().try_for_each(|previous| check_overlap(previous, &current))?;
+            for batch in &current.1 {
                 if batch.get_end() > cursor {
                     options.format.split_batch(batch.start, &batch.bytes, spill).map_err(
                         |error| ArchiveError::corrupt(format!("at position {cursor}"), error),
@@ -92,24 +101,26 @@ pub async fn download_segments(
                 }
             }
             // The batches keep their whole segment in memory.
-            let may_overlap = next_start.is_none_or(|start| start < cursor);
-            previous_batches = if may_overlap { batches } else { Vec::new() };
+            if next_start.is_some_and(|start| start >= cursor) {
+                current.1 = Vec::new();
+            }
+            previous = Some(current);
         }
     }
     Ok(())
 }
 
-/// Fails if two segments disagree, which only uploads of two different logs can cause.
-pub(crate) fn check_overlap(previous: &[Batch], next: &[Batch]) -> Result<(), ArchiveError> {
-    let mut pairs = (previous.iter())
-        .skip_while(|batch| batch.get_end() <= next[0].start)
-        .zip(next.iter().skip_while(|batch| batch.get_end() <= previous[0].start));
+/// Fails if two segments disagree, which only two copies of one epoch's replicas can cause.
+pub(crate) fn check_overlap(
+    (previous, previous_batches): &(StoredSegment, Vec<Batch>),
+    (next, next_batches): &(StoredSegment, Vec<Batch>),
+) -> Result<(), ArchiveError> {
+    let mut pairs = (previous_batches.iter())
+        .skip_while(|batch| batch.get_end() <= next.range.start)
+        .zip(next_batches.iter().skip_while(|batch| batch.get_end() <= previous.range.start));
     pairs.find(|(left, right)| left != right).map_or(Ok(()), |(batch, _)| {
-        let [previous_path, next_path] = [previous, next].map(|batches| {
-            SegmentRange { start: batches[0].start, end: batches[batches.len() - 1].get_end() }
-                .to_path()
-        });
-        let reason = format!("{next_path} holds different records at position {}", batch.start);
-        Err(ArchiveError::corrupt(previous_path, reason))
+        let (next_path, position) = (next.to_path(), batch.start);
+        let reason = format!("{next_path} holds different records at position {position}");
+        Err(ArchiveError::corrupt(previous.to_path(), reason))
     })
 }

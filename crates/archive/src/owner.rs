@@ -15,7 +15,7 @@ use surgepage_format::Position;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
-use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::lineage::{ArchiveLineage, Lineage};
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
@@ -23,8 +23,9 @@ use crate::paths::OWNER_DIRECTORY;
 use crate::{Archive, ArchiveError};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Owner {
-    epoch: u64,
+pub(crate) struct Owner {
+    #[serde(flatten)]
+    lineage: ArchiveLineage,
     addresses: BTreeMap<ReplicaId, String>,
     /// Each replica's [`Claimant::directory`].
     directories: BTreeMap<ReplicaId, String>,
@@ -84,10 +85,10 @@ impl Claimant {
         &self.directory
     }
 
-    /// Returns `owner` with this replica's epoch and location, if the replica belongs to it.
+    /// Returns `owner` with this replica's location, if the replica belongs to it.
     fn update_owner(&self, mut owner: Owner, lineage: &Lineage) -> Result<Owner, ArchiveError> {
         let owner_addresses = Vec::from_iter(owner.addresses.values().cloned());
-        if !lineage.includes_epoch(owner.epoch) {
+        if !lineage.includes_epoch(owner.lineage.get_epoch()) {
             return Err(ArchiveError::OtherLog { owner_addresses });
         }
         // Two clusters that share only a minority of addresses can both have a leader.
@@ -98,7 +99,6 @@ impl Claimant {
         if !is_member || owner.claim_id.is_some_and(|id| self.claim_id != Some(id)) {
             return Err(ArchiveError::OtherReplicas { owner_addresses });
         }
-        owner.epoch = lineage.get_epoch();
         owner.addresses.insert(self.id, self.addresses[&self.id].clone());
         owner.directories.insert(self.id, self.directory.clone());
         Ok(owner)
@@ -135,7 +135,7 @@ impl Archive {
 
     /// Returns whether the log of the epoch `epoch` owns the archive.
     pub async fn is_owned_by_epoch(&self, epoch: u64) -> Result<bool, ArchiveError> {
-        Ok(self.read_owner().await?.1.is_some_and(|owner| owner.epoch == epoch))
+        Ok(self.read_owner().await?.1.is_some_and(|owner| owner.lineage.get_epoch() == epoch))
     }
 
     /// Returns whether the archive holds imported pages, and has recorded each of its owners.
@@ -160,7 +160,7 @@ impl Archive {
         lineage: &Lineage,
     ) -> Result<bool, ArchiveError> {
         let (_, Some(owner)) = self.read_owner().await? else { return Ok(false) };
-        Ok(owner.epoch == claimant.update_owner(owner, lineage)?.epoch)
+        Ok(claimant.update_owner(owner, lineage)?.lineage.get_epoch() == lineage.get_epoch())
     }
 
     /// Like [`Self::check_owner`], and records the epoch and the location of `claimant`.
@@ -170,8 +170,24 @@ impl Archive {
         lineage: &Lineage,
     ) -> Result<(), ArchiveError> {
         let first_owner = Owner { addresses: claimant.addresses.clone(), ..Owner::default() };
+        let archived_end = self.find_recovered_end(lineage).await?;
         self.change_owner(|owner| {
-            claimant.update_owner(owner.unwrap_or_else(|| first_owner.clone()), lineage)
+            let owner = owner.unwrap_or_else(|| first_owner.clone());
+            let mut owner = claimant.update_owner(owner, lineage)?;
+            owner.lineage.advance(lineage, archived_end);
+            Ok(owner)
+        })
+        .await
+    }
+
+    /// Makes later segments and page manifests name their origin, once no node of release 0.2.0
+    /// needs to read them. The archive must have an owner.
+    pub async fn enable_origin_names(&self) -> Result<(), ArchiveError> {
+        self.change_owner(|owner| {
+            let object = OWNER_DIRECTORY.to_owned();
+            let mut owner = owner.ok_or(ArchiveError::Missing { object })?;
+            owner.lineage.names_origins = true;
+            Ok(owner)
         })
         .await
     }
@@ -186,14 +202,14 @@ impl Archive {
     ) -> Result<(), ArchiveError> {
         self.change_owner(|owner| {
             let (owner, addresses) = (owner.unwrap_or_default(), list_addresses(config));
-            if !lineage.includes_epoch(owner.epoch) {
+            if !lineage.includes_epoch(owner.lineage.get_epoch()) {
                 let owner_addresses = owner.addresses.into_values().collect();
                 Err(ArchiveError::OtherLog { owner_addresses })
             } else if owner.claim_id == Some(claim_id) {
                 Ok(owner)
             } else {
                 Ok(Owner {
-                    epoch: owner.epoch,
+                    lineage: owner.lineage.clone(),
                     previous_addresses: owner.get_replaced_addresses(&addresses),
                     addresses,
                     directories: BTreeMap::new(),
@@ -264,7 +280,7 @@ impl Archive {
     }
 
     /// Returns the newest generation, or 0, and its owner.
-    async fn read_owner(&self) -> Result<(u64, Option<Owner>), ArchiveError> {
+    pub(crate) async fn read_owner(&self) -> Result<(u64, Option<Owner>), ArchiveError> {
         let objects = self.list_directory(&OWNER_DIRECTORY.into()).await?;
         let (mut generation, mut owner) = (0, None);
         let newest_name =
@@ -279,6 +295,8 @@ impl Archive {
         while let Some(next_owner) = self.find_json(&build_owner_path(generation + 1)).await? {
             (generation, owner) = (generation + 1, Some(next_owner));
         }
+        let lineage = owner.as_ref().map(|owner: &Owner| owner.lineage.clone());
+        self.lineage_cache.store_lineage(lineage.unwrap_or_default());
         Ok((generation, owner))
     }
 }

@@ -1,6 +1,7 @@
 //! Deletes the segments and snapshots that no position inside the retention needs.
 //!
 //! Ages are sums of the running times that leaders report, so no wall clock can expire anything.
+//! The objects of a lost log expire by position, as all others do.
 //! Each step leaves a consistent archive: a manifest is deleted before its packs, and segments are
 //! deleted oldest first. No deletion depends on a write, which a full store would refuse.
 
@@ -150,7 +151,9 @@ impl Archive {
         oldest: Position,
         wal_start: Position,
     ) -> Result<(), ArchiveError> {
-        let (shards, mut names) = (self.list_shards(), self.list_snapshots(oldest).await?);
+        let (shards, all_names) = (self.list_shards(), self.list_all_snapshots(oldest).await?);
+        let mut names = self.remove_lost_objects(all_names.clone()).await?;
+        let lost_names = &BTreeSet::from_iter(all_names) - &names.iter().copied().collect();
         let mut needed = self.select_snapshots(&shards, &names, |_| true).await?.into_newest()?;
         if !needed.is_empty() {
             self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
@@ -161,6 +164,7 @@ impl Archive {
         names.retain(|name| !needed_names.contains(name));
         let replay_start = self.get_oldest_replay_start(&shards, &needed).min(wal_start);
         self.verify_replacements(needed, &names, replay_start).await?;
+        names.extend(lost_names.into_iter().filter(|name| name.end < replay_start));
         self.delete_all(names.iter().map(|name| name.to_path()).collect()).await?;
         self.delete_directories(names.iter().map(|name| build_pack_directory(name.id)).collect())
             .await?;
@@ -198,22 +202,24 @@ impl Archive {
 
     /// One segment always shows where the log starts, so a later pass can repeat a failed write.
     async fn delete_log_before(&self, position: Position) -> Result<(), ArchiveError> {
-        let mut ranges = self.list_segments_before(position).await?;
-        let expired_end = ranges.last().map(|last| last.end);
+        let mut segments = self.list_all_segments_before(position).await?;
+        let last_segment = self.remove_lost_objects(segments.clone()).await?.pop();
+        let expired_end = last_segment.map(|last| last.range.end);
         let next_start =
             self.list_next_segments(position).await?.first().map(|next| next.range.start);
         // Only the time of the segment that ends at `position` dates that restorable position.
         if next_start.is_none() || expired_end == Some(position) {
-            ranges.pop();
+            // Two uploaders can have written that end at different times.
+            segments.retain(|segment| Some(segment.range.end) != expired_end);
         }
         let (path, stored_start) = (LOG_START_PATH.into(), self.read_log_start().await?);
         let log_start = stored_start.max(expired_end.max(next_start).unwrap_or_default());
-        if ranges.is_empty() && log_start == stored_start {
+        if segments.is_empty() && log_start == stored_start {
             return Ok(());
         }
         let write_log_start = || self.write_json(&path, &log_start, PutMode::Overwrite);
         let is_written = write_log_start().await.is_ok();
-        self.delete_all(ranges.iter().map(|range| range.to_path()).collect()).await?;
+        self.delete_all(segments.iter().map(|segment| segment.to_path()).collect()).await?;
         self.delete_delays_before(log_start).await?;
         if is_written { Ok(()) } else { write_log_start().await }
     }
@@ -224,7 +230,7 @@ impl Archive {
         ages: &mut BTreeMap<String, Duration>,
     ) -> Result<(), ArchiveError> {
         let mut directories = self.backend.list_subdirectories(&PACK_DIRECTORY.into()).await?;
-        let names = self.list_snapshots(Position::MAX).await?;
+        let names = self.list_all_snapshots(Position::MAX).await?;
         let published: BTreeSet<_> =
             names.iter().map(|name| build_pack_directory(name.id)).collect();
         directories.retain(|directory| {

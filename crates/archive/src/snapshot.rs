@@ -19,10 +19,12 @@ use object_store::PutMode;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position};
+use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
+use crate::lineage_filter::{LogObject, format_origin};
 use crate::paths::MANIFEST_DIRECTORY;
 use crate::{Archive, ArchiveError, envelope};
 
@@ -58,12 +60,25 @@ pub(crate) struct SnapshotName {
     pub first_shard: ShardId,
     pub last_shard: ShardId,
     pub id: u64,
+    /// The origin of `end`.
+    pub origin: Option<Origin>,
+}
+
+impl LogObject for SnapshotName {
+    fn get_last_position(&self) -> (Position, Option<Origin>) {
+        (self.end, self.origin)
+    }
 }
 
 impl SnapshotName {
     pub fn from_path(path: &Path) -> Option<Self> {
-        let [end, start, first_shard, last_shard, id] = parse_name_fields(path)?;
+        let ([end, start, first_shard, last_shard, id], origin) = match parse_name_fields::<7>(path)
+        {
+            Some([fields @ .., epoch, term]) => (fields, Some(Origin { epoch, term })),
+            None => (parse_name_fields(path)?, None),
+        };
         Some(Self {
+            origin,
             end: Position(end),
             start: Position(start),
             first_shard: ShardId(first_shard.try_into().ok()?),
@@ -73,10 +88,14 @@ impl SnapshotName {
     }
 
     pub fn to_path(self) -> Path {
-        let Self { end, start, first_shard, last_shard, id } = self;
+        let Self { end, start, first_shard, last_shard, id, origin } = self;
         Path::from(format!(
-            "{MANIFEST_DIRECTORY}/{:016x}-{:016x}-{:04x}-{:04x}-{id:016x}",
-            end.0, start.0, first_shard.0, last_shard.0
+            "{MANIFEST_DIRECTORY}/{:016x}-{:016x}-{:04x}-{:04x}-{id:016x}{}",
+            end.0,
+            start.0,
+            first_shard.0,
+            last_shard.0,
+            format_origin(origin)
         ))
     }
 }
@@ -168,7 +187,23 @@ impl SnapshotWriter {
 
     /// Makes the snapshot visible, unless it has no shard. Every shard must be complete, and `end`
     /// must be at or past every position at which pages were listed or read.
-    pub async fn publish(mut self, end: Position) -> Result<(), ArchiveError> {
+    ///
+    /// The manifest names no origin, so this is for pages that no leader has written: an import's.
+    pub async fn publish(self, end: Position) -> Result<(), ArchiveError> {
+        self.write_manifest(end, None).await
+    }
+
+    /// Like [`Self::publish`], for pages of the log that has the lineage `log`.
+    pub async fn publish_from_log(self, end: Position, log: &Lineage) -> Result<(), ArchiveError> {
+        let origin = self.archive.read_lineage().await?.choose_origin(log, end);
+        self.write_manifest(end, origin).await
+    }
+
+    async fn write_manifest(
+        mut self,
+        end: Position,
+        origin: Option<Origin>,
+    ) -> Result<(), ArchiveError> {
         let mut shards = self.manifest.shards.keys().copied();
         let Some(first_shard) = shards.next() else { return Ok(()) };
         let last_shard = shards.next_back().unwrap_or(first_shard);
@@ -176,7 +211,8 @@ impl SnapshotWriter {
             self.discard().await;
             return Err(error);
         }
-        let name = SnapshotName { end, start: self.start, first_shard, last_shard, id: self.id };
+        let (start, id) = (self.start, self.id);
+        let name = SnapshotName { end, start, first_shard, last_shard, id, origin };
         self.archive.write_json(&name.to_path(), &self.manifest, PutMode::Overwrite).await
     }
 

@@ -107,7 +107,8 @@ impl Archive {
         position: Position,
     ) -> Result<Position, ArchiveError> {
         let mut start = position;
-        for range in self.list_segments_before(Position::MAX).await?.into_iter().rev() {
+        let segments = self.list_segments_before(Position::MAX).await?;
+        for range in segments.iter().rev().map(|segment| segment.range) {
             if range.end >= start {
                 start = start.min(range.start);
             }

@@ -98,8 +98,19 @@ impl Client {
 
     /// Returns the origins of the saved log. It needs only the reader role.
     pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
-        let mut subscription = self.subscribe(self.get_saved_position().await?);
-        subscription.read_range().await.map(|_| subscription.lineage)
+        let (saved, start_time) = (self.get_saved_position().await?, Instant::now());
+        let mut subscription = self.subscribe(saved);
+        // A replica that lags would give its own last term as the origin of later positions.
+        while subscription.read_range().await?.header.saved < saved {
+            if start_time.elapsed() >= self.timeout {
+                return Err(ClientError::Timeout { timeout: self.timeout });
+            }
+            let next_index = subscription.replica_index + 1;
+            subscription = self.subscribe(saved);
+            subscription.replica_index = next_index % self.shared.log_service.replicas.len();
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(subscription.lineage)
     }
 
     /// Follows the records of `shards` after `start`. Use [`Subscription::read_range`].

@@ -4,17 +4,23 @@
 //! start begins an epoch with a random id. Within an epoch, one leader wrote each position, and two
 //! logs in which the same leader wrote a position are equal up to there.
 
+mod archive;
+
+pub use archive::ArchiveLineage;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 /// In a request, accepts a worker of any epoch. No epoch has this id.
 pub const ANY_EPOCH: u64 = 0;
 
+/// In the name of an archive's object, stands for a term that its writer did not know.
+const UNKNOWN_TERM: u64 = 0;
+
 /// Older terms are forgotten.
 const MAX_TERM_COUNT: usize = 1024;
 
 /// The leader that wrote a part of the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Origin {
     /// The id of its epoch.
     pub epoch: u64,
@@ -76,6 +82,18 @@ impl Lineage {
     /// Returns the origin of the byte that ends at `position`, unless it is forgotten or none does.
     pub fn find_origin(&self, position: Position) -> Option<Origin> {
         self.terms.iter().rfind(|(start, _)| *start < position).map(|(_, origin)| *origin)
+    }
+
+    /// Returns the origin for the name of an archive's object whose last position is `end`.
+    pub fn name_origin(&self, end: Position) -> Origin {
+        self.find_origin(end).unwrap_or(Origin { epoch: self.get_epoch(), term: UNKNOWN_TERM })
+    }
+
+    /// Returns the start of the oldest known term of an epoch after `epoch`.
+    fn find_epoch_end(&self, epoch: u64) -> Option<Position> {
+        let later_epochs = Vec::from_iter(self.list_epochs().rev().take_while(|id| *id != epoch));
+        let later_terms = self.terms.iter().filter(|(_, term)| later_epochs.contains(&term.epoch));
+        later_terms.map(|(start, _)| *start).min()
     }
 
     /// Returns whether the leader of `term` can have written this log's entry from `start` to `end`.

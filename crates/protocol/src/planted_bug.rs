@@ -51,6 +51,8 @@ pub enum PlantedBug {
     ReuseItemIndexes,
     /// A writer reports a batch as not saved although its reply was lost.
     ForgetLostReplies,
+    /// An archive's object counts wherever its epoch wrote the log, whichever term did.
+    IgnoreOriginTerm,
 }
 
 #[cfg(debug_assertions)]

@@ -311,20 +311,8 @@ impl Backend {
         bytes: Vec<u8>,
         mode: PutMode,
     ) -> Result<bool, ArchiveError> {
-        self.put_checked(path, bytes, mode, || async { Ok(()) }).await
-    }
-
-    /// Like [`Self::put`], but `check` must succeed before each attempt.
-    pub async fn put_checked<Check: Future<Output = Result<(), ArchiveError>>>(
-        &self,
-        path: &Path,
-        bytes: Vec<u8>,
-        mode: PutMode,
-        check: impl Fn() -> Check,
-    ) -> Result<bool, ArchiveError> {
         self.check_writable(path)?;
         if let Some(root) = self.directory.clone() {
-            check().await?;
             let destination = root.join(path.as_ref());
             return run_blocking(move || {
                 directory::write_file(&root, &destination, &bytes, &mode)
@@ -337,12 +325,11 @@ impl Backend {
         let is_repeated = AtomicBool::new(false);
         let upload = |timeout| {
             let (payload, options) = (payload.clone(), mode.clone().into());
-            let (is_repeated, check) = (is_repeated.swap(true, Relaxed), check());
+            let is_repeated = is_repeated.swap(true, Relaxed);
             async move {
                 if is_repeated {
                     self.check_identity_body(timeout).await?;
                 }
-                check.await?;
                 wait_for_reply(timeout, self.store.put_opts(path, payload, options)).await
             }
         };

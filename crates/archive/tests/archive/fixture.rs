@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use surgepage_archive::{
-    Archive, ArchiveError, LogUploader, ReconstructOptions, SnapshotWriter, StoredPage,
+    Archive, ArchiveError, LogUploader, ReconstructOptions, SegmentStamp, SnapshotWriter,
+    StoredPage,
 };
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{NativeFormat, Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position, RecordFormat, mix_bits};
+use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use tempfile::TempDir;
 use uuid::Uuid;
@@ -33,6 +36,8 @@ pub struct Fixture {
     pub directory: TempDir,
     pub config: ClusterConfig,
     pub archive: Archive,
+    /// With it, segments and snapshots name their origins.
+    pub log: Option<Lineage>,
     records: Vec<Record>,
 }
 
@@ -67,7 +72,7 @@ impl Fixture {
         let config = build_config(configure(&directory.path().join("archive")), START);
         let archive = Archive::open_or_create(&config).await?;
         let records = (0..RECORD_COUNT).map(generate_record).collect();
-        Ok(Self { directory, config, archive, records })
+        Ok(Self { directory, config, archive, log: None, records })
     }
 
     pub fn set_record_count(&mut self, record_count: usize) {
@@ -103,6 +108,8 @@ impl Fixture {
                     &batch.iter().flat_map(|record| record.bytes.clone()).collect::<Vec<_>>(),
                 );
             }
+            let origin = self.log.as_ref().map(|log| log.name_origin(segment.get_end()));
+            segment.stamp = origin.map(|origin| SegmentStamp { origin, time: SystemTime::now() });
             uploader.submit_segment(segment).await?;
         }
         assert_eq!(uploader.finish().await?, self.get_position(indexes.end));
@@ -131,7 +138,11 @@ impl Fixture {
                 }
             }
         }
-        Ok(writer.publish(versions[2].0).await?)
+        match &self.log {
+            Some(log) => writer.publish_from_log(versions[2].0, log).await?,
+            None => writer.publish(versions[2].0).await?,
+        }
+        Ok(())
     }
 
     /// Returns options with so little memory that records spill and shards take several reads.

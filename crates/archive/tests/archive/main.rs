@@ -4,6 +4,7 @@ mod compatibility;
 mod damaged_objects;
 mod export;
 mod fixture;
+mod lineage;
 mod log;
 mod named_objects;
 mod ownership;

@@ -13,7 +13,7 @@ use surgepage_protocol::lineage::{Lineage, Origin};
 use crate::fixture::{Fixture, assert_error};
 
 /// Returns the replica `id` of a log at `hosts`, whose data directory is named after its host.
-fn build_claimant(fixture: &Fixture, hosts: &[&str], id: u8) -> Claimant {
+pub fn build_claimant(fixture: &Fixture, hosts: &[&str], id: u8) -> Claimant {
     let replicas = hosts.iter().enumerate().map(|(id, host)| {
         toml::from_str(&format!("id = {id}\naddress = '{host}:1'\ndata_directory = ''")).unwrap()
     });
@@ -145,23 +145,6 @@ async fn late_segment_of_another_log_is_refused_whatever_its_end() -> Result<()>
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a late segment makes the owner's log unreadable")]
-async fn owner_log_is_readable_beside_a_late_segment_of_another_log() {
-    let fixture = Fixture::create().await.unwrap();
-    let start = fixture.get_position(0);
-    for values in [&[1, 2, 3][..], &[1, 9]] {
-        upload_batches(LogUploader::new(fixture.archive.clone(), start), values).await.unwrap();
-    }
-    let batches = match fixture.archive.read_batches(start + 10).await {
-        Err(error) if error.to_string().contains("holds different records") => {
-            panic!("known issue: a late segment makes the owner's log unreadable")
-        }
-        result => result.unwrap(),
-    };
-    assert_eq!(batches[0].bytes[..], [2; 10]);
-}
-
-#[tokio::test]
 async fn late_segment_that_ends_in_another_gib_is_not_read() {
     let fixture = Fixture::create().await.unwrap();
     // The owner's segment ends after the first GiB, and the late one inside it.
@@ -173,23 +156,6 @@ async fn late_segment_that_ends_in_another_gib_is_not_read() {
 }
 
 #[tokio::test]
-async fn replaced_log_uploads_no_segment() -> Result<()> {
-    let fixture = Fixture::create().await?;
-    let (archive, claimant) = (&fixture.archive, build_claimant(&fixture, &["a"], 0));
-    let create_uploader = |start| {
-        LogUploader::new(archive.clone(), start)
-            .require_owner(claimant.clone(), build_lineage(&[7]))
-    };
-    archive.claim_ownership(&claimant, &build_lineage(&[7])).await?;
-    let end = upload_batches(create_uploader(fixture.get_position(0)), &[1]).await?;
-    let uploader = create_uploader(end);
-    archive.claim_ownership(&claimant, &build_lineage(&[7, 8])).await?;
-    assert_error(upload_batches(uploader, &[2]).await, "belongs to another log");
-    assert_eq!(archive.find_last_segment_end().await?, end);
-    Ok(())
-}
-
-#[tokio::test]
 async fn header_tells_whether_a_segment_holds_the_same_batches() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..300, 100).await?;
@@ -197,7 +163,7 @@ async fn header_tells_whether_a_segment_holds_the_same_batches() -> Result<()> {
     let (segments, mut checksums) =
         (archive.list_segments_after(start).await?, LogChecksums::new(start));
     for segment in &segments {
-        for batch in archive.read_segment(segment.range).await? {
+        for batch in archive.read_segment(*segment).await? {
             let mut bytes = batch.bytes.to_vec();
             bytes[0] ^= u8::from(batch.start == fixture.get_position(150));
             checksums.push_batch(&bytes);
@@ -205,6 +171,6 @@ async fn header_tells_whether_a_segment_holds_the_same_batches() -> Result<()> {
     }
     let expected = (segments.iter())
         .map(|segment| (*segment, checksums.find_checksum(segment.range).unwrap()));
-    assert_eq!(archive.find_mismatched_segments(expected.collect()).await?, [segments[1].range]);
+    assert_eq!(archive.find_mismatched_segments(expected.collect()).await?, [segments[1]]);
     Ok(())
 }

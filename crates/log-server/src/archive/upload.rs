@@ -5,9 +5,9 @@
 //! only duplicate work, so they need no lock.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use surgepage_archive::{ArchiveError, LogUploader, SEGMENT_BYTES};
+use surgepage_archive::{Archive, ArchiveError, LogUploader, SEGMENT_BYTES, SegmentStamp};
 use surgepage_format::Position;
 use surgepage_log::Replica;
 use tokio::runtime::Handle;
@@ -35,6 +35,9 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 
 /// How often the archive is checked while there is nothing to upload.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How often the archive's identity is checked while uploads follow each other.
+const IDENTITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
     let link = &handle.0.archive;
@@ -112,7 +115,10 @@ async fn upload_until_error(
             is_uploader = owned.archived == archived
                 && (is_uploader || stall_time >= TAKEOVER_DELAY * get_upload_rank(handle));
             if is_uploader {
-                owned.archived = upload_backlog(handle, &owned).await?;
+                owned.archived = tokio::select! {
+                    result = upload_backlog(handle, &owned) => result?,
+                    error = wait_for_replaced_archive(&owned.archive) => return Err(error.into()),
+                };
             }
         }
         if owned.archived > archived {
@@ -135,6 +141,18 @@ fn get_upload_rank(handle: &LogHandle) -> u32 {
     replicas.filter(|other| compute_order(other.id) < compute_order(handle.get_id())).count() as u32
 }
 
+/// Returns once the prefix is known to have lost the archive. No upload waits for this check.
+async fn wait_for_replaced_archive(archive: &Archive) -> ArchiveError {
+    loop {
+        sleep(IDENTITY_CHECK_INTERVAL).await;
+        if let Err(error) = archive.check_identity().await
+            && !matches!(error, ArchiveError::Store(_) | ArchiveError::Timeout(_))
+        {
+            return error;
+        }
+    }
+}
+
 /// Uploads the saved log after `owned.archived`, until less than a full segment remains.
 async fn upload_backlog(
     handle: &LogHandle,
@@ -142,8 +160,7 @@ async fn upload_backlog(
 ) -> Result<Position, UploadError> {
     let (archive, archived) = (&owned.archive, owned.archived);
     record_backlog_delay(handle, archive, archived).await?;
-    let mut uploader = LogUploader::new(archive.clone(), archived)
-        .require_owner(owned.claimant.clone(), get_lineage(handle));
+    let mut uploader = LogUploader::new(archive.clone(), archived);
     loop {
         let mut segment = uploader.start_segment();
         fill_segment(handle, &mut segment, Position::MAX).await?;
@@ -152,6 +169,13 @@ async fn upload_backlog(
             // No batch of this log starts where the archived log ends.
             return Err(UploadError::Diverged(archived));
         }
+        let (lineage, archive_lineage) = (get_lineage(handle), archive.get_lineage().await?);
+        if lineage.get_epoch() != archive_lineage.get_epoch() {
+            // An epoch uploads nothing before it owns the archive.
+            return Ok(uploader.finish().await?);
+        }
+        let origin = archive_lineage.choose_origin(&lineage, end);
+        segment.stamp = origin.map(|origin| SegmentStamp { origin, time: SystemTime::now() });
         uploader.submit_segment(segment).await?;
         if uploader.get_archived() > archived {
             record_progress(handle, uploader.get_archived());

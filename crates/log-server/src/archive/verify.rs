@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use surgepage_archive::{
-    Archive, ArchiveError, Claimant, LogChecksums, SegmentBuilder, SegmentRange, StoredSegment,
+    Archive, ArchiveError, Claimant, LogChecksums, SegmentBuilder, StoredSegment,
 };
 use surgepage_format::Position;
 use surgepage_log::Replica;
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{ReadError, ReadStart};
+use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use tokio::time::sleep;
@@ -128,6 +129,12 @@ impl<'a> OwnedArchive<'a> {
         if !is_recorded || !self.has_claimed {
             self.claim_ownership().await?;
         }
+        let cluster_version = self.handle.inspect_replica(Replica::get_cluster_version);
+        if cluster_version.is_at_least(ProtocolVersion::V0_3)
+            && !self.archive.get_lineage().await?.names_origins
+        {
+            self.archive.enable_origin_names().await?;
+        }
         if last_segments.is_empty() {
             let log_start = self.archive.read_log_start().await?;
             if log_start < self.archived {
@@ -178,19 +185,19 @@ impl<'a> OwnedArchive<'a> {
         let checksums = self.handle.0.archive.checksums.lock().await;
         let (mut known, mut suspects) = (Vec::new(), Vec::new());
         for (index, &segment) in segments.iter().enumerate() {
-            let StoredSegment { range, object_bytes } = segment;
+            let StoredSegment { range, object_bytes, .. } = segment;
             if let Some(checksum) = checksums.find_checksum(range) {
                 known.push((segment, checksum));
             } else if index + MAX_DOWNLOAD_COUNT >= segments.len()
                 || object_bytes <= range.end.bytes_since(range.start)
             {
-                suspects.push(range);
+                suspects.push(segment);
             }
         }
         drop(checksums);
         suspects.extend(self.archive.find_mismatched_segments(known).await?);
-        for range in suspects {
-            self.compare_segment(range).await?;
+        for segment in suspects {
+            self.compare_segment(segment).await?;
             self.handle.0.archive.record_step();
         }
         self.archive.sync_segments(segments).await?;
@@ -199,13 +206,16 @@ impl<'a> OwnedArchive<'a> {
     }
 
     /// Downloads a segment, and compares the part of it that the replica has not trimmed.
-    async fn compare_segment(&self, range: SegmentRange) -> Result<(), UploadError> {
+    async fn compare_segment(&self, segment: StoredSegment) -> Result<(), UploadError> {
+        let range = segment.range;
         let start = range.start.max(self.handle.get_status().trimmed).min(range.end);
         let mut own_segment = SegmentBuilder::new(start);
         fill_segment(self.handle, &mut own_segment, range.end).await?;
-        let batches = match self.archive.read_segment(range).await {
+        let batches = match self.archive.read_segment(segment).await {
             Err(error) if error.is_damage() && own_segment.get_end() == range.end => {
                 tracing::warn!(%error, "uploading a damaged segment again");
+                // Whichever log owns the archive now, a segment with this origin has these batches.
+                own_segment.stamp = segment.stamp;
                 return Ok(self.archive.replace_segment(own_segment).await?);
             }
             result => result?,

@@ -190,16 +190,17 @@ impl Snapshotter {
                 // A visible snapshot never holds a record that the archived log lacks. No later epoch
                 // can drop what `epoch` has archived.
                 wait_until_archived(&self.server, archive, end).await?;
-                check_log_epoch(&self.server.client, epoch).await.map(|()| end)
+                let lineage = self.server.client.get_lineage().await?;
+                check_log_epoch(&self.server.client, epoch).await.map(|()| (end, lineage))
             };
-            let end = match write_shards.await {
-                Ok(end) => end,
+            let (end, lineage) = match write_shards.await {
+                Ok(result) => result,
                 Err(error) => {
                     report_stall(&self.server, writer.discard()).await;
                     return Err(error);
                 }
             };
-            report_stall(&self.server, writer.publish(end)).await?;
+            report_stall(&self.server, writer.publish_from_log(end, &lineage)).await?;
             let shard_count = written_shards.len();
             tracing::info!(worker = self.worker.id.index, shard_count, %start, %end, "wrote a snapshot");
             self.replay_starts.extend(written_shards.into_iter().map(|shard| (shard, start)));

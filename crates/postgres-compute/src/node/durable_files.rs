@@ -128,8 +128,7 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let has_all_wal = has_wal_of_earlier_epochs(context, predecessor, log_end).await?;
     let primary = store.register_primary(predecessor, writer).await?;
     durable_files.primary.send_replace(Some(primary));
-    store.record_takeover(primary, log_end, &context.client.get_lineage().await?).await?;
-    store.delete_orphaned_snapshots(primary, log_end).await?;
+    store.delete_manifests_after(primary, log_end).await?;
     let snapshot = store.load_snapshot(log_end).await?;
     let mut state = load_state(store, &snapshot).await?;
     if !state.replication_files.is_empty()

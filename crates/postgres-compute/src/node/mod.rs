@@ -220,6 +220,7 @@ impl ComputeNode {
         let client = Client::with_state_directory(config, &directory.path)?;
         // PostgreSQL's buffers and local files hold the state of one log.
         client.pin_epoch().await?;
+        let store = store.follow_log(&client).await?;
         let data_directory = directory.data_directory.clone();
         let user_files = UserFiles {
             cluster_id: config.cluster_id,
@@ -231,7 +232,6 @@ impl ComputeNode {
             Role::FixedPosition(position) => position,
             _ => client.get_saved_position().await?,
         };
-        store.delete_diverged_manifests(&client.get_lineage().await?).await?;
         let metadata_backup = MetadataBackup::open(&client, &store, &directory.path).await?;
         metadata_backup
             .populate_empty_archive(&directory, options.accepts_outdated_metadata)

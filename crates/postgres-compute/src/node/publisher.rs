@@ -150,6 +150,8 @@ impl Publisher {
         saved: Position,
     ) -> Result<()> {
         let NodeContext { store, data_directory, .. } = context;
+        // The log may stop while the files are uploaded.
+        store.find_origin(saved).await?;
         let mut snapshot = self.capture_snapshot(context, control_file.clone()).await?;
         snapshot.shutdown =
             Some(ShutdownFiles::capture(store, data_directory, control_file, saved, false).await?);

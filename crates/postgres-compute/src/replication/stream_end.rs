@@ -31,6 +31,7 @@ pub fn is_server_stopped(data_directory: &Path) -> bool {
 /// Returns the end of the log.
 pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -> Result<Position> {
     let (store, client) = (MetadataStore::open(config).await?, Client::new(config)?);
+    let store = store.follow_log(&client).await?;
     let mut position = client.get_saved_position().await?;
     let snapshot = load_stock_snapshot(&store, position).await?;
     let data_directory =

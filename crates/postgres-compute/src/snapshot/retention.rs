@@ -15,7 +15,7 @@ use super::durable_state::PrimaryId;
 use super::file_set::{CONCURRENT_PIECE_COUNT, ChunkId, FileSet, list_chunks};
 use super::objects::{CHUNK_DIRECTORY, Manifest, format_chunk_name};
 use super::store::{FREE_SPACE_NAME, SnapshotName, is_damage};
-use super::user_file_history::{HistoryEntry, is_orphaned_snapshot, remove_orphaned_entries};
+use super::user_file_history::HistoryEntry;
 use super::{MetadataStore, Snapshot};
 use crate::error::{Result, refuse};
 
@@ -30,8 +30,6 @@ struct ManifestSummary {
     chunks: Vec<ChunkId>,
     /// Whether it is a snapshot of a stock server, which has files that no WAL reproduces.
     is_from_stock_server: bool,
-    /// Whether it is a snapshot of WAL that a forced recovery has lost.
-    is_orphaned: bool,
 }
 
 /// The chunks that a primary's durable state needs.
@@ -62,16 +60,11 @@ impl MetadataStore {
             self.load_undamaged_manifest(FREE_SPACE_NAME).await?;
         let chunks = self.list_names(CHUNK_DIRECTORY).await?;
         let mut unneeded_objects = self.list_expired_recovery_wal().await?;
+        unneeded_objects.extend(self.list_lost_manifests().await?);
         if list_manifests().await? != (names.clone(), entries.clone()) {
             refuse!("two listings of the metadata snapshots differ");
         }
 
-        let is_orphaned = |name: &mut SnapshotName| {
-            references.0.get(&name.to_object_name()).is_some_and(|summary| summary.is_orphaned)
-        };
-        let orphaned_names: Vec<_> = names.extract_if(.., is_orphaned).collect();
-        let orphaned_objects: Vec<_> =
-            list_object_names(&orphaned_names, &remove_orphaned_entries(&mut entries)).collect();
         let is_readable = |name: &SnapshotName| references.0.contains_key(&name.to_object_name());
         let mut readable_names: Vec<_> = names.iter().copied().filter(is_readable).collect();
         let is_irreplaceable = |name: &SnapshotName| {
@@ -113,11 +106,7 @@ impl MetadataStore {
             }
         }
         self.check_primary(primary).await?;
-        references
-            .0
-            .retain(|name, _| !unneeded_objects.contains(name) && !orphaned_objects.contains(name));
-        // These go before the expired entries, which may be the proof that they are orphaned.
-        self.delete_objects(orphaned_objects).await?;
+        references.0.retain(|name, _| !unneeded_objects.contains(name));
         self.delete_objects(unneeded_objects).await?;
         self.delete_objects(unneeded_chunks).await?;
         Ok(identity.get_segment_start(oldest_redo_start))
@@ -142,19 +131,15 @@ impl MetadataStore {
         if let Some(name) = omitted_names.first() {
             refuse!("the listing of the archive omits {name}");
         }
-        for (consistent, name) in names.iter().map(|name| (name.consistent, name.to_object_name()))
-        {
+        for name in names.iter().copied().map(SnapshotName::to_object_name) {
             if !known_names.contains(&name)
                 && let Some(mut snapshot) = self.load_undamaged_manifest::<Snapshot>(&name).await?
             {
-                let is_orphaned = is_orphaned_snapshot(&snapshot, consistent, entries);
                 // A restore at a stock server's shutdown uses the files of that shutdown.
                 let is_from_stock_server = !self.is_compute_snapshot(&snapshot);
                 snapshot.shutdown.take_if(|_| !is_from_stock_server);
                 let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
-                references
-                    .0
-                    .insert(name, ManifestSummary { chunks, is_from_stock_server, is_orphaned });
+                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server });
             }
         }
         for name in entries.iter().copied().map(HistoryEntry::to_object_name) {
@@ -162,10 +147,7 @@ impl MetadataStore {
                 && let Some(files) = self.load_undamaged_manifest::<FileSet>(&name).await?
             {
                 let chunks = list_chunks(&files).collect();
-                references.0.insert(
-                    name,
-                    ManifestSummary { chunks, is_from_stock_server: false, is_orphaned: false },
-                );
+                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server: false });
             }
         }
         Ok(())
@@ -183,9 +165,9 @@ impl MetadataStore {
         }
     }
 
-    /// Deletes the snapshots and the history past `log_end`. A forced recovery of the log has lost
-    /// their WAL.
-    pub async fn delete_orphaned_snapshots(
+    /// Deletes the snapshots and the history past `log_end`, whose WAL is lost. The lineage hides
+    /// them, unless a forced recovery of release 0.2.0 or older disks of a majority have lost it.
+    pub async fn delete_manifests_after(
         &self,
         primary: PrimaryId,
         log_end: Position,
@@ -230,7 +212,7 @@ impl MetadataStore {
     }
 }
 
-pub(super) fn list_object_names(
+fn list_object_names(
     names: &[SnapshotName],
     entries: &[HistoryEntry],
 ) -> impl Iterator<Item = String> {
@@ -267,6 +249,7 @@ mod tests {
             consistent: Position(minute),
             redo_start: Position(minute),
             unix_seconds: minute * 60,
+            origin: None,
         };
         let is_irreplaceable = |name: &SnapshotName| [5, 77].contains(&name.consistent.0);
         let mut names: Vec<_> = (0..200).map(create_name).collect();

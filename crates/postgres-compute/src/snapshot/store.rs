@@ -2,10 +2,9 @@
 //!
 //! | Object | Content |
 //! |---|---|
-//! | `snapshots/CONSISTENT-REDO-TIME` | A [`Snapshot`] that is usable from `CONSISTENT` on. |
+//! | `snapshots/CONSISTENT-REDO-TIME-ORIGIN` | A [`Snapshot`] that is usable from `CONSISTENT` on. |
 //! | `state/GENERATION-WRITER-SEQUENCE` | The current [`super::DurableState`]. |
 //! | `primaries/GENERATION-WRITER` | Empty. It fences earlier primaries. |
-//! | `takeovers/GENERATION-WRITER-POSITION-EPOCH-TERM` | Empty. Where a primary's WAL starts, and the log's leader then. |
 //! | `epochs/EPOCH` | Empty. The database was written in that epoch, or restored if it is 0. |
 //! | `lossless-epochs/EPOCH` | Empty. The forced recovery before that epoch lost no WAL. |
 //! | `stream` | Whether, and where, the last stream has ended. |
@@ -15,9 +14,11 @@
 //! | `initial-wal/START` | WAL that the first snapshot needs from before the start of the log. |
 //! | `mirror/NAME` | The first snapshot and what it needs. Log replicas copy it to a new archive. |
 //! | `recovery-wal/START-END` | WAL that snapshots and slots need from before `archive create`. |
-//! | `user-files/POSITION-GENERATION-WRITER-SEQUENCE` | The user's files from `POSITION` on. |
+//! | `user-files/POSITION-GENERATION-WRITER-SEQUENCE-ORIGIN` | The user's files from `POSITION` on. |
 //!
-//! The cluster id keeps a restored cluster from using snapshots of its source's future.
+//! `ORIGIN` is the epoch and the term that wrote the name's first position. Imports, restores and
+//! releases up to 0.2.0 omit it. The cluster id keeps a restored cluster from using snapshots of
+//! its source's future.
 
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
@@ -26,13 +27,14 @@ use std::sync::{Arc, RwLock};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use surgepage_archive::{Archive, ArchiveError, Batch};
+use surgepage_archive::{Archive, ArchiveError, Batch, format_origin};
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Fork, Lsn};
+use surgepage_protocol::lineage::Origin;
 
 use super::file_set::{ChunkId, list_chunks};
-use super::user_file_history::is_orphaned_snapshot;
+use super::lineage_filter::{FollowedLog, SNAPSHOT_DIRECTORY};
 use super::{FileSet, ListedFile, Snapshot, get_fork};
 use crate::error::{ComputeError, Result, refuse};
 
@@ -53,18 +55,23 @@ pub(super) struct SnapshotName {
     pub consistent: Position,
     pub redo_start: Position,
     pub unix_seconds: u64,
+    /// The origin of `consistent`.
+    pub origin: Option<Origin>,
 }
 
 impl SnapshotName {
-    fn new(snapshot: &Snapshot, consistent: Position) -> Self {
+    pub fn new(snapshot: &Snapshot, consistent: Position, origin: Option<Origin>) -> Self {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        Self { consistent, redo_start: snapshot.redo_start, unix_seconds }
+        Self { consistent, redo_start: snapshot.redo_start, unix_seconds, origin }
     }
 
     pub fn to_object_name(self) -> String {
         format!(
-            "snapshots/{:016x}-{:016x}-{:x}",
-            self.consistent.0, self.redo_start.0, self.unix_seconds
+            "{SNAPSHOT_DIRECTORY}/{:016x}-{:016x}-{:x}{}",
+            self.consistent.0,
+            self.redo_start.0,
+            self.unix_seconds,
+            format_origin(self.origin)
         )
     }
 }
@@ -77,6 +84,7 @@ pub struct MetadataStore {
     pub log_start: Position,
     /// If set, every snapshot and all WAL that is read has this timeline. All clones share it.
     pub timeline: Arc<std::sync::OnceLock<u32>>,
+    pub(super) log: Option<Arc<FollowedLog>>,
     pub(super) prefix: String,
     pub(super) uploader: u64,
     pub(super) next_chunk_sequence: Arc<AtomicU64>,
@@ -108,6 +116,7 @@ impl MetadataStore {
             archive: Arc::new(archive.into()),
             log_start: config.start_position,
             timeline: Arc::default(),
+            log: None,
             prefix: format!("postgres/{}", config.cluster_id),
             uploader: uuid::Uuid::new_v4().as_u64_pair().1,
             next_chunk_sequence: Arc::default(),
@@ -141,16 +150,12 @@ impl MetadataStore {
         position: Position,
         data_directory: Option<&Path>,
     ) -> Result<Snapshot> {
-        let (names, entries) =
-            tokio::try_join!(self.list_snapshots(), self.list_history_entries())?;
+        let names = self.list_snapshots().await?;
         let usable_count = names.partition_point(|name| name.consistent <= position);
         let mut first_damage = None;
         for name in names[..usable_count].iter().rev() {
             let mut result = self.load_manifest::<Snapshot>(&name.to_object_name()).await;
             if let Ok(Some(snapshot)) = &mut result {
-                if is_orphaned_snapshot(snapshot, name.consistent, &entries) {
-                    continue;
-                }
                 self.apply_timeline(snapshot).await?;
             }
             if let (Ok(Some(snapshot)), Some(path)) = (&result, data_directory) {
@@ -193,7 +198,7 @@ impl MetadataStore {
 
     /// Stores `snapshot`, for which the WAL up to `consistent` is saved.
     pub async fn publish_snapshot(&self, snapshot: Snapshot, consistent: Position) -> Result<()> {
-        let name = SnapshotName::new(&snapshot, consistent);
+        let name = SnapshotName::new(&snapshot, consistent, self.find_origin(consistent).await?);
         self.store_manifest(&name.to_object_name(), snapshot).await
     }
 
@@ -201,7 +206,7 @@ impl MetadataStore {
     pub async fn publish_initial_snapshot(&self, snapshot: Snapshot) -> Result<()> {
         self.pin_snapshot_wal(snapshot.identity.get_segment_start(snapshot.redo_start)).await?;
         let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
-        let name = SnapshotName::new(&snapshot, self.log_start).to_object_name();
+        let name = SnapshotName::new(&snapshot, self.log_start, None).to_object_name();
         self.store_manifest(&name, snapshot).await?;
         self.mirror_initial_objects(name, chunks).await
     }
@@ -262,12 +267,19 @@ impl MetadataStore {
     }
 
     pub(super) async fn list_snapshots(&self) -> Result<Vec<SnapshotName>> {
-        let create_name = |[consistent, redo_start, unix_seconds]: [u64; 3]| SnapshotName {
-            consistent: Position(consistent),
-            redo_start: Position(redo_start),
-            unix_seconds,
-        };
-        Ok(self.list_names("snapshots").await?.into_iter().map(create_name).collect())
+        let create_name =
+            |([consistent, redo_start, unix_seconds], origin): ([u64; 3], _)| SnapshotName {
+                origin,
+                consistent: Position(consistent),
+                redo_start: Position(redo_start),
+                unix_seconds,
+            };
+        Ok(self
+            .list_manifest_names(SNAPSHOT_DIRECTORY)
+            .await?
+            .into_iter()
+            .map(create_name)
+            .collect())
     }
 }
 

@@ -27,8 +27,8 @@ fn compute_timeline(epoch: u64) -> u32 {
 /// Returns the timeline of an epoch that a forced recovery began. A primary of an earlier release
 /// keeps its timeline in such an epoch, and its consumers must be able to follow its successors.
 ///
-/// `snapshot` is the newest, and was loaded after `log_end` was read. A primary deletes the
-/// snapshots of lost WAL before it writes, so none of those starts in this epoch before `log_end`.
+/// `snapshot` is the newest, and was loaded after `log_end` was read. The snapshots of lost WAL are
+/// hidden, or deleted before a primary writes, so none of those starts in this epoch before `log_end`.
 fn choose_recovered_timeline(lineage: &Lineage, snapshot: &Snapshot, log_end: Position) -> u32 {
     let epoch = lineage.get_epoch();
     let is_from_compute_primary = snapshot.state_version.is_some();

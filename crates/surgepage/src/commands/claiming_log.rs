@@ -46,10 +46,11 @@ impl<'a> ClaimingLog<'a> {
         );
         let mut log =
             Self { client, leader, archived, saved, comparison_start: archived.max(trimmed) };
-        let ranges = archive.list_segments_before(archived).await?.into_iter().rev();
-        for range in ranges.take(MAX_SEGMENT_COUNT).filter(|range| range.end > trimmed) {
+        let segments = archive.list_segments_before(archived).await?.into_iter().rev();
+        for segment in segments.take(MAX_SEGMENT_COUNT).filter(|last| last.range.end > trimmed) {
+            let range = segment.range;
             let (start, end) = (range.start.max(trimmed), range.end);
-            let batches = match archive.read_segment(range).await {
+            let batches = match archive.read_segment(segment).await {
                 // The owner's replicas upload a damaged segment again.
                 Err(error) if error.is_damage() => {
                     log.comparison_start = start;

@@ -57,13 +57,13 @@ pub async fn check_archive(
          `surgepage restore` instead"
     );
     let mut start = survivor.saved.max(archive.read_log_start().await?);
-    for range in archive.list_segments_before(Position::MAX).await? {
-        let end = range.end;
+    for segment in archive.list_segments_before(Position::MAX).await? {
+        let end = segment.range.end;
         if end <= start {
             continue;
         }
-        start = start.max(range.start);
-        let batches = archive.read_segment(range).await?;
+        start = start.max(segment.range.start);
+        let batches = archive.read_segment(segment).await?;
         let batches = batches.into_iter().filter(|batch| batch.get_end() > start);
         let checksum = compute_checksum(&Vec::from_iter(batches.map(|batch| batch.bytes)).concat());
         let request = ComputeLogChecksum { start, end, is_byte_range: false };

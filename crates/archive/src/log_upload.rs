@@ -1,0 +1,127 @@
+//! Writes segments of the log.
+//!
+//! An upload checks no owner. If a forced recovery replaces the uploader's log meanwhile, the origin
+//! in the segment's name hides it from every reader.
+
+use std::collections::VecDeque;
+
+use bytes::BufMut;
+use object_store::PutMode;
+use surgepage_format::Position;
+use surgepage_protocol::message::MAX_BATCH_BYTES;
+use tokio::task::JoinHandle;
+
+use crate::{Archive, ArchiveError, SEGMENT_BYTES, SegmentRange, SegmentStamp, envelope};
+
+/// Collects consecutive saved batches into a segment.
+#[derive(PartialEq, Eq)]
+pub struct SegmentBuilder {
+    /// The rest of its name. Without it, the segment has a name of release 0.2.0.
+    pub stamp: Option<SegmentStamp>,
+    range: SegmentRange,
+    bytes: Vec<u8>,
+}
+
+impl SegmentBuilder {
+    /// Returns an empty segment that follows `start`.
+    pub fn new(start: Position) -> Self {
+        let bytes = [&[0; envelope::HEADER_BYTES][..], &start.0.to_le_bytes()].concat();
+        Self { stamp: None, range: SegmentRange { end: start, start }, bytes }
+    }
+
+    /// Appends the batch that starts at [`Self::get_end`]. The segment must not be full.
+    pub fn push_batch(&mut self, batch: &[u8]) {
+        assert!(!self.is_full() && batch.len() <= MAX_BATCH_BYTES);
+        self.bytes.put_u32_le(batch.len() as u32);
+        self.bytes.put_slice(batch);
+        self.range.end = self.range.end + batch.len() as u64;
+    }
+
+    /// Returns the end of the last batch.
+    pub fn get_end(&self) -> Position {
+        self.range.end
+    }
+
+    /// Returns whether the segment has reached [`SEGMENT_BYTES`].
+    pub fn is_full(&self) -> bool {
+        self.range.end.bytes_since(self.range.start) >= SEGMENT_BYTES
+    }
+}
+
+/// Uploads consecutive segments in parallel. After an error it must be dropped.
+pub struct LogUploader {
+    archive: Archive,
+    archived: Position,
+    /// The end of each segment in flight, in log order.
+    uploads: VecDeque<(Position, JoinHandle<Result<(), ArchiveError>>)>,
+}
+
+impl LogUploader {
+    /// Creates an uploader that continues from `archived`, a result of [`Archive::find_log_end`].
+    pub fn new(archive: Archive, archived: Position) -> Self {
+        Self { archive, archived, uploads: VecDeque::new() }
+    }
+
+    /// Returns the position up to which every upload has finished.
+    pub fn get_archived(&self) -> Position {
+        self.archived
+    }
+
+    /// Returns an empty segment that follows the last submitted one.
+    pub fn start_segment(&self) -> SegmentBuilder {
+        SegmentBuilder::new(self.get_submitted_end())
+    }
+
+    /// Starts the upload of `segment`, after waiting for earlier uploads if too many are in flight.
+    pub async fn submit_segment(&mut self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
+        let (range, archive) = (segment.range, self.archive.clone());
+        assert!(range.start == self.get_submitted_end() && range.end > range.start);
+        self.wait_for_uploads(self.archive.backend.get_max_writes_in_flight() - 1).await?;
+        let upload = async move { archive.write_segment(segment, PutMode::Create).await };
+        self.uploads.push_back((range.end, tokio::spawn(upload)));
+        Ok(())
+    }
+
+    /// Waits for every upload, and returns the end of the archived log.
+    pub async fn finish(mut self) -> Result<Position, ArchiveError> {
+        self.wait_for_uploads(0).await?;
+        Ok(self.archived)
+    }
+
+    fn get_submitted_end(&self) -> Position {
+        self.uploads.back().map_or(self.archived, |(end, _)| *end)
+    }
+
+    async fn wait_for_uploads(&mut self, max_remaining_count: usize) -> Result<(), ArchiveError> {
+        while self.uploads.len() > max_remaining_count
+            && let Some((end, upload)) = self.uploads.pop_front()
+        {
+            upload.await.map_err(object_store::Error::from)??;
+            self.archived = end;
+        }
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// Replaces a damaged segment. `segment` must have its stamp, so that it gets the same name.
+    pub async fn replace_segment(&self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
+        self.write_segment(segment, PutMode::Overwrite).await
+    }
+
+    async fn write_segment(
+        &self,
+        SegmentBuilder { stamp, range, mut bytes }: SegmentBuilder,
+        mode: PutMode,
+    ) -> Result<(), ArchiveError> {
+        let path = range.to_path(stamp);
+        self.get_envelope(&path).write_header(&mut bytes, &path);
+        let header = bytes[..envelope::HEADER_BYTES].to_vec();
+        if self.backend.put(&path, bytes, mode).await?
+            || self.backend.get(&path, Some(0..header.len() as u64)).await? == header
+        {
+            return Ok(());
+        }
+        Err(ArchiveError::corrupt(path, "it exists with other contents than this log's"))
+    }
+}

@@ -1,0 +1,247 @@
+//! Keeps the manifests of lost or replaced WAL from every start and restore.
+//!
+//! A manifest is published once its WAL is saved, which can be before that WAL is archived, and a
+//! delayed request can store one at any time. So the name of a snapshot, and of an entry of the user
+//! files' history, ends with the origin of its position.
+
+use std::sync::Arc;
+
+use surgepage_archive::format_origin;
+use surgepage_client::Client;
+use surgepage_format::Position;
+use surgepage_protocol::lineage::{Lineage, Origin};
+use tokio::sync::Mutex;
+
+use super::MetadataStore;
+use super::objects::{COPY_SUFFIX, parse_name_fields};
+use super::user_file_history::HISTORY_DIRECTORY;
+use crate::error::Result;
+
+pub(super) const SNAPSHOT_DIRECTORY: &str = "snapshots";
+
+/// The running log whose manifests a store reads and writes.
+pub(super) struct FollowedLog {
+    client: Client,
+    /// The lineage at the start. Later terms of its epoch hide no manifest.
+    initial_lineage: Lineage,
+    /// A saved position, and a lineage that covers it.
+    latest: Mutex<(Position, Lineage)>,
+}
+
+/// The `N` fields of a manifest's name, of which the first is its position, and its origin.
+type ManifestName<const N: usize> = ([u64; N], Option<Origin>);
+
+impl MetadataStore {
+    /// Makes the store name the origins of new manifests, and hide those outside the log of `client`.
+    /// The client must not follow epochs, or a lost position would get a later epoch's origin.
+    pub async fn follow_log(mut self, client: &Client) -> Result<Self> {
+        let (saved, lineage) = (client.get_saved_position().await?, client.get_lineage().await?);
+        let (client, latest) = (client.clone(), Mutex::new((saved, lineage.clone())));
+        self.log = Some(Arc::new(FollowedLog { client, initial_lineage: lineage, latest }));
+        Ok(self)
+    }
+
+    /// Returns the origin of the saved `position`, or `None` for an import or a restore, which has no
+    /// log. It asks the log only for a position past those of earlier calls.
+    pub async fn find_origin(&self, position: Position) -> Result<Option<Origin>> {
+        let Some(log) = &self.log else { return Ok(None) };
+        let mut latest = log.latest.lock().await;
+        if latest.0 < position {
+            *latest = (position, log.client.get_lineage().await?);
+        }
+        Ok(Some(latest.1.name_origin(position)))
+    }
+
+    /// Returns the sorted names in `directory` that belong to the log.
+    pub(super) async fn list_manifest_names<const N: usize>(
+        &self,
+        directory: &str,
+    ) -> Result<Vec<ManifestName<N>>> {
+        let names = self.partition_manifest_names::<N>(directory).await?.0;
+        let mut names = Vec::from_iter(names.iter().filter_map(|name| parse_manifest_name(name)));
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
+    }
+
+    /// Returns the names of the snapshots and history entries that do not belong to the log.
+    pub(super) async fn list_lost_manifests(&self) -> Result<Vec<String>> {
+        let ((_, snapshots), (_, entries)) = tokio::try_join!(
+            self.partition_manifest_names::<3>(SNAPSHOT_DIRECTORY),
+            self.partition_manifest_names::<4>(HISTORY_DIRECTORY)
+        )?;
+        Ok([snapshots, entries].concat())
+    }
+
+    /// Returns the names in `directory` that belong to the log, and the others, once for each copy.
+    async fn partition_manifest_names<const N: usize>(
+        &self,
+        directory: &str,
+    ) -> Result<(Vec<String>, Vec<String>)> {
+        let archive = self.get_archive();
+        let names = archive.list_objects(&self.add_prefix(directory)).await?;
+        let lineage = match &self.log {
+            Some(log) => archive.compute_lineage_for(&log.initial_lineage).await?,
+            None => archive.read_lineage().await?,
+        };
+        let names = names.iter().map(|name| &name[self.prefix.len() + 1..]);
+        Ok(names.map(|name| name.trim_end_matches(COPY_SUFFIX).to_owned()).partition(|name| {
+            parse_manifest_name::<N>(name).is_none_or(|(fields, origin)| {
+                lineage.includes_object(Position(fields[0]), origin) == Some(true)
+            })
+        }))
+    }
+}
+
+fn parse_manifest_name<const N: usize>(name: &str) -> Option<ManifestName<N>> {
+    if let Some(fields) = parse_name_fields(name) {
+        return Some((fields, None));
+    }
+    let suffix_length = format_origin(Some(Origin::default())).len();
+    let (name, suffix) = name.split_at_checked(name.len().checked_sub(suffix_length)?)?;
+    let [epoch, term] = parse_name_fields(suffix.strip_prefix('-')?)?;
+    Some((parse_name_fields(name)?, Some(Origin { epoch, term })))
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_archive::{Archive, Claimant};
+    use surgepage_config::{ArchiveConfig, ClusterConfig};
+    use surgepage_postgres::WalIdentity;
+    use surgepage_protocol::ReplicaId;
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::snapshot::store::SnapshotName;
+    use crate::snapshot::user_file_history::HistoryEntry;
+    use crate::snapshot::{FileSet, PrimaryId, Snapshot, StateVersion};
+
+    /// The survivor had unsaved WAL of term 1 from 100 to 150, which term 2 had replaced elsewhere.
+    const RECOVERED_TERMS: [(u64, u64, u64); 2] = [(10, 7, 1), (150, 8, 9)];
+
+    fn create_lineage(terms: &[(u64, u64, u64)]) -> Lineage {
+        let mut lineage = Lineage::default();
+        for &(start, epoch, term) in terms {
+            lineage.start_term(Position(start), Origin { epoch, term });
+        }
+        lineage
+    }
+
+    /// An archive that epoch 7 owns, with an import's snapshot at 10 and no archived log.
+    struct Fixture {
+        directory: TempDir,
+        config: ClusterConfig,
+        store: MetadataStore,
+    }
+
+    impl Fixture {
+        async fn create() -> anyhow::Result<Self> {
+            let directory = tempfile::tempdir()?;
+            let replica =
+                serde_json::json!({"id": 0, "address": "127.13.0.1:1", "data_directory": "a"});
+            let node = serde_json::json!({"id": 0, "address": "127.13.0.2:1", "data_directory": "b", "worker_count": 1, "memory_limit": "1GiB"});
+            let config = ClusterConfig {
+                cluster_id: uuid::Uuid::new_v4(),
+                record_format: "postgres".to_owned(),
+                start_position: Position(10),
+                archive: Some(ArchiveConfig::for_directory(directory.path())),
+                log_replicas: vec![serde_json::from_value(replica)?],
+                page_servers: vec![serde_json::from_value(node)?],
+                copies: 1,
+                ..ClusterConfig::default()
+            };
+            Archive::open_or_create(&config).await?;
+            let fixture = Self { store: MetadataStore::open(&config).await?, directory, config };
+            fixture.change_owner(&RECOVERED_TERMS[..1]).await?;
+            fixture.store_manifests(10, None).await?;
+            Ok(fixture)
+        }
+
+        async fn change_owner(&self, terms: &[(u64, u64, u64)]) -> anyhow::Result<()> {
+            let claimant = Claimant::new(&self.config, ReplicaId(0), self.directory.path())?;
+            let archive = Archive::open(&self.config).await?;
+            Ok(archive.claim_ownership(&claimant, &create_lineage(terms)).await?)
+        }
+
+        /// Stores a snapshot that names no primary, and an entry, at `position`.
+        async fn store_manifests(&self, position: u64, origin: Option<(u64, u64)>) -> Result<()> {
+            let origin = origin.map(|(epoch, term)| Origin { epoch, term });
+            let position = Position(position);
+            let snapshot = Snapshot {
+                identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
+                redo_start: position,
+                wal_headers: Vec::new(),
+                files: FileSet::new(),
+                user_files: FileSet::new(),
+                state_version: None,
+                shutdown: None,
+            };
+            let name = SnapshotName::new(&snapshot, position, origin).to_object_name();
+            self.store.store_manifest(&name, snapshot).await?;
+            let version =
+                StateVersion { primary: PrimaryId { generation: 0, writer: 1 }, sequence: 0 };
+            let name = HistoryEntry { position, version, origin }.to_object_name();
+            self.store.store_manifest(&name, FileSet::new()).await
+        }
+
+        /// Checks the positions of the manifests from which a start or a restore chooses.
+        async fn assert_positions(&self, expected: &[u64]) -> Result<()> {
+            let expected = Vec::from_iter(expected.iter().copied().map(Position));
+            assert_eq!(self.store.list_consistent_positions().await?, expected);
+            let entries = self.store.list_history_entries().await?;
+            assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.position)), expected);
+            let snapshot = self.store.load_snapshot(Position::MAX).await?;
+            assert_eq!(Some(&snapshot.redo_start), expected.last());
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn snapshot_of_replaced_wal_is_skipped_before_any_node_has_started() -> anyhow::Result<()>
+    {
+        let fixture = Fixture::create().await?;
+        fixture.store_manifests(100, Some((7, 1))).await?;
+        fixture.store_manifests(120, Some((7, 2))).await?;
+        fixture.assert_positions(&[10, 100, 120]).await?;
+        fixture.change_owner(&RECOVERED_TERMS).await?;
+        Ok(fixture.assert_positions(&[10, 100]).await?)
+    }
+
+    #[tokio::test]
+    async fn snapshot_of_replaced_wal_is_skipped_although_it_names_no_origin() -> anyhow::Result<()>
+    {
+        let fixture = Fixture::create().await?;
+        fixture.store_manifests(120, None).await?;
+        fixture.assert_positions(&[10, 120]).await?;
+        fixture.change_owner(&RECOVERED_TERMS).await?;
+        Ok(fixture.assert_positions(&[10]).await?)
+    }
+
+    #[tokio::test]
+    async fn late_snapshot_of_lost_wal_is_skipped_although_it_names_no_primary()
+    -> anyhow::Result<()> {
+        let fixture = Fixture::create().await?;
+        fixture.change_owner(&RECOVERED_TERMS).await?;
+        for (position, origin) in [(160, Some((8, 9))), (170, Some((7, 1))), (180, None)] {
+            fixture.store_manifests(position, origin).await?;
+        }
+        fixture.assert_positions(&[10, 160]).await?;
+        fixture.store.delete_objects(fixture.store.list_lost_manifests().await?).await?;
+        // Two manifests for each position that remains, each with two copies.
+        assert_eq!(fixture.store.get_archive().list_objects("postgres").await?.len(), 8);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn node_skips_a_snapshot_of_replaced_wal_before_the_owner_has_changed()
+    -> anyhow::Result<()> {
+        let mut fixture = Fixture::create().await?;
+        for (position, origin) in [(100, Some((7, 1))), (120, Some((7, 2))), (130, None)] {
+            fixture.store_manifests(position, origin).await?;
+        }
+        let (client, latest) = (Client::new(&fixture.config)?, Mutex::default());
+        let initial_lineage = create_lineage(&RECOVERED_TERMS);
+        fixture.store.log = Some(Arc::new(FollowedLog { client, initial_lineage, latest }));
+        Ok(fixture.assert_positions(&[10, 100]).await?)
+    }
+}
