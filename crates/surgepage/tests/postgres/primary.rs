@@ -6,7 +6,7 @@ use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rustix::fs::{CWD, Mode, mkfifoat};
-use surgepage_client::{ClientError, ServiceError};
+use surgepage_client::{ClientError, Position, ServiceError};
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 use surgepage_protocol::control::holders::ListWriters;
@@ -165,6 +165,20 @@ fn nodes_start_on_a_log_that_ends_inside_the_padding_of_a_segment_switch() -> Re
         assert_eq!(node.endpoint.run_sql("select sum(n) from t")?, "3");
     }
     Ok(())
+}
+
+/// The new log has no state for the WAL before its start, so the primary must declare the padding.
+#[test]
+fn primary_starts_on_a_restore_from_inside_the_padding_of_a_segment_switch() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let script = "create table t as select 1 n; select pg_switch_wal() - '0/0'";
+    let position = primary.endpoint.run_sql(script)?.parse::<u64>()?.next_multiple_of(8192) + 8192;
+    primary.endpoint.run_sql("drop table t")?;
+    crate::metadata::check_restored_primary(&database, Position(position), |node| {
+        assert_eq!(node.endpoint.run_sql("insert into t values (2); select sum(n) from t")?, "3");
+        Ok(())
+    })
 }
 
 #[test]
