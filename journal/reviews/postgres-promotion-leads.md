@@ -12,4 +12,5 @@ A model tried each once on real processes.
 The setting concerns only stock standbys: a commit reaches the log through its WAL flush, whatever the setting is. By the source, a first commit could
 still skip the standby if the checkpointer stalls twice, just before and just after the checkpoint that ends recovery.
 It would have to stall within the few instructions between its check for a reload and its check for a request. A stock server also acknowledges commits
-between a reload and the checkpointer's update, and the commit is in the log either way, so nothing was changed.
+between a reload and the checkpointer's update, and the commit is in the log either way, so nothing was changed then. A stall of the postmaster
+[reproduced it later](../bugs/postgres/bug-promotion-skips-synchronous-standby.md).

@@ -30,3 +30,5 @@ during which every row of `pg_database` changed. A TOAST table is now checked on
 **Still open.** A table with neither statistics nor a B-tree (`import_refuses_an_emptied_table_without_statistics_or_an_index`). Its emptied file and its
 catalog rows equal those of a table that never had a row, so no check can tell them apart. A file that is shortened but not empty passes too: `relpages`
 exceeds the length of many intact tables whose statistics were restored. The free space map is no evidence, since it can name pages that a crash has lost.
+
+In 0.3.0 this remainder became part of the fault model, and its expected-failure test was removed. The damage precedes the import, and stock PostgreSQL returns the same rows.

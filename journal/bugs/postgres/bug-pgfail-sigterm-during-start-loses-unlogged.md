@@ -11,4 +11,4 @@ signal still ends it at once.
 
 **Test.** `metadata::start_and_promotion::sigterm_before_the_node_is_ready_keeps_unlogged_tables`.
 
-**Cost.** Such a start can outlast `--timeout` by 60 s. `ComputeNode::start` takes the stop request.
+**Cost.** Such a start can outlast `--timeout`: by 60 s in 0.2.0, and [until the shutdown is archived](bug-t12pg-sigterm-in-first-start-loses-unlogged-tables.md) since. `ComputeNode::start` takes the stop request.

@@ -19,3 +19,11 @@ log of 29 KB added 200 objects and 3.9 MB. At one version in 2 s, the default re
 archive's bound for a small database. The primary lists them twice after each snapshot, and every new primary reads them all.
 
 **Rejected.** A restore that refuses an unknown version would refuse 93% of the time for a server that logs to a directory such as `pg_log`.
+
+## Every version, in 0.3.0
+
+The limit is gone: a restore with a wrong file is worse than space in the archive. Its main cause, server logs in `pg_log`, is
+[no longer archived](bug-promotion-moves-open-log-file.md). For any other busy file, the costs of the failed attempt above apply, so the primary warns at a file's
+20th change in 10 minutes and names `log/` as the place for it.
+
+**Test.** `metadata::file_history::history_has_every_version_of_a_busy_file`. With the limit, it restores version 19 instead of 25.

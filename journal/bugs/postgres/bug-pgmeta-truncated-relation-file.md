@@ -22,3 +22,23 @@ Both left 226 of 1,000 rows without stopping the node. The lines would also use 
 
 No check by the agent can come before such a statement. The library would have to compare every length that PostgreSQL reads with an exact copy in shared memory,
 whose size is fixed, whereas the number of files is not. A stock server loses the same rows.
+
+## The newest pages, in 0.3.0
+
+The limit above had two halves. A cut that no statement follows is now detected, whatever its pages' age. The other half is outside the fault model.
+
+| Option | Assessment |
+|---|---|
+| Publish at least the highest block in the shipped WAL | Not built. It parses every record's block references on the commit path. A bulk load logs a page before it extends the file, so a shorter file proves no damage, and the primary would go on answering from the cut file. |
+| A journal line for each extension | The failed attempt above. |
+| The length in an extended attribute | Not built. It costs a system call for each extension, and older kernels have none on tmpfs. |
+| A table in shared memory that overflows into the journal | Chosen. |
+
+The table has 256 entries, indexed by the segment's hash. An extension updates its entry under one lock. A line is written only if another file needs the entry,
+and for each used entry before a checkpoint ends. A truncation or removal clears the entry first, so no length follows it in the journal. The agent
+publishes a snapshot only after that checkpoint's line, and recovery from the snapshot replays all later extensions.
+
+**Test.** `relation_file_that_loses_its_newest_pages_stops_the_node` covers an insertion, a rewrite, and an entry that 2,000 other tables displace. Without the fix, its
+first case leaves 226 of 1,000 rows.
+
+**Cost.** One lightweight lock for each extension, and a journal line if two growing files share an entry. Neither was measured.

@@ -18,3 +18,13 @@ logs the pages and sends a primary's heartbeat, so the agent archives the shutdo
 if the signal comes in that start and the startup process then takes longer, as in an outage of the log.
 
 **Cost.** If the startup process fails during such a shutdown, the node exits up to 60 s later.
+
+## No timeouts, in 0.3.0
+
+A pause of the startup process for 62 s reproduced the limit (`signals::sigterm_during_a_stalled_first_start_keeps_the_stock_servers_files`).
+
+That process now sets a flag in an `atexit` handler, and the worker waits for that flag instead of a timeout. Its process id would not do: it could fail before it
+has published one. If it ends without exit handlers, the postmaster stops all children as in a crash. `sigterm_during_a_first_start_that_fails_ends_the_node` covers the failure.
+
+The agent had the same mistake: 60 s after a start had timed out, it ended PostgreSQL as in a crash. It now waits for the clean shutdown, as after SIGTERM.
+One run with `--timeout 10s` and a pause of 85 s exited with 1 after the pause, and the next primary had the unlogged table.
