@@ -10,8 +10,6 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A trimmed log and a lost archive | The replicas keep only the metadata of the import or restore. | Each new metadata snapshot and its WAL on the replicas. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | An unverified snapshot, and unindexed objects | Nothing records which pages or objects there should be. | A refusal, which would make most archives of earlier releases unusable (../bugs/archive/bug-earlier-archives-cannot-be-verified.md). |
-| An emptied relation file | The catalogs give only an estimate of a relation's size. | A manifest. |
-| A cut of a file's newest pages | See ../bugs/postgres/bug-pgmeta-truncated-relation-file.md. | A journal line for each extension, which a full disk cannot take. |
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A stream without retention | See ../bugs/postgres/bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
 | A copy of the only replica | See ../bugs/log/bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
@@ -28,7 +26,6 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A replica that is down during a claim | See ../bugs/client/bug-t13log-replica-down-during-claim-misleads-clients.md. | No fix was attempted. |
 | A claim by a trimmed log | See ../bugs/log/bug-t13log-claim-skips-trimmed-log.md. | No fix was attempted. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
-| A file that changes often | `postgres-compute/src/node/history_limiter.rs` bounds the versions that are archived. | Unbounded space in the archive. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A position with very many entries | The store indexes a position in one step. | A step that can pause inside a position. |
 | A copy with little headroom | It catches up only with its spare capacity. | Slowing writers for a recovering copy, which another promise forbids. |
@@ -57,7 +54,6 @@ Most come from reading the fixes, and none has an expected-failure test.
 - Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
 - `log force-recover` needs an upgraded survivor.
 - A page server or replica of an earlier release can still write lost records to the archive after a forced recovery.
-- The first primary after a move loses the stock server's unlogged tables if its postmaster is signalled during the start, and its startup process then takes over 60 s.
 - A repair starts only after one leader has seen a server's silence for all of `rereplication_timeout`, so more frequent elections postpone it.
 - A replica that is both refused and relocated loses its refusal at a new archive URL, and serves at its former addresses while that URL is unreachable (3 of 3 runs).
 - A server that is added within 50 ms of the first election after a move of all replicas leaves them without a shard map until they restart.
@@ -110,11 +106,8 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### PostgreSQL
 
-- Seen once on a stock 18.6 primary: `xlog write request ... is past end of log` after segment switches at page boundaries. A compute primary runs the same code.
-- Seen in three fault runs with upgrades: a stock standby's synchronized slot was invalidated (`rows_removed`). The cause was not found.
 - `end-stream` during a stalled first start deletes that node's state. A crash before the node writes it again was not tried.
 - `archive create` may not carry `takeovers/` over.
-- Two stalls together could apply `synchronous_standby_names` only after a promoted node's first commits (postgres-promotion-leads.md).
 - A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
 
