@@ -29,3 +29,4 @@ mod pushback;
 mod reader_limits;
 mod resource_faults;
 mod security;
+mod upgrade;

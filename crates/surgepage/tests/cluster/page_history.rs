@@ -30,19 +30,38 @@ impl PageHistory {
     pub async fn append_records(&mut self, writer: &Writer, byte_count: u64) {
         let target = self.end + byte_count;
         while self.end < target {
-            let mut batch = Vec::new();
-            while self.end < target && batch.len() < 1 << 20 {
-                let (offset, key) = (batch.len(), mix_bits(self.end.0));
-                let page_id = PageId::new(1, key as u32 % PAGE_COUNT);
-                let operation = Operation::InsertOrSplit { key, value: &[key as u8; 1000] };
-                encode_record(&mut batch, page_id, operation).unwrap();
-                self.end = self.end + (batch.len() - offset) as u64;
-                let page = &mut self.pages[page_id.block as usize];
-                let payload = &batch[offset + RECORD_HEADER_BYTES..];
-                NativeFormat::default().apply_record(page_id, self.end, payload, page).unwrap();
-                self.checksums[page_id.block as usize].insert(self.end, compute_checksum(page));
-            }
-            assert_eq!(writer.append(batch).await.unwrap().end, self.end);
+            let (start, batch_bytes) = (self.end, target.bytes_since(self.end).min(1 << 20));
+            let append = async |batch: Vec<u8>| {
+                let appended = writer.append(batch).await.unwrap();
+                assert_eq!(appended.start, start);
+                appended.end
+            };
+            self.append_batch(batch_bytes, append).await;
+        }
+    }
+
+    /// Passes one batch of at least `byte_count` bytes to `append`, which returns its end. Other
+    /// writers may have appended to other files since the previous batch.
+    pub async fn append_batch(
+        &mut self,
+        byte_count: u64,
+        append: impl AsyncFnOnce(Vec<u8>) -> Position,
+    ) {
+        let (mut batch, mut records) = (Vec::new(), Vec::new());
+        while (batch.len() as u64) < byte_count {
+            let (offset, key) = (batch.len(), mix_bits(self.end.0 + batch.len() as u64));
+            let page_id = PageId::new(1, key as u32 % PAGE_COUNT);
+            let operation = Operation::InsertOrSplit { key, value: &[key as u8; 1000] };
+            encode_record(&mut batch, page_id, operation).unwrap();
+            records.push((page_id, offset + RECORD_HEADER_BYTES..batch.len()));
+        }
+        self.end = append(batch.clone()).await;
+        for (page_id, payload_range) in records {
+            let position = Position(self.end.0 - (batch.len() - payload_range.end) as u64);
+            let page = &mut self.pages[page_id.block as usize];
+            let payload = &batch[payload_range];
+            NativeFormat::default().apply_record(page_id, position, payload, page).unwrap();
+            self.checksums[page_id.block as usize].insert(position, compute_checksum(page));
         }
     }
 

@@ -1,0 +1,73 @@
+//! The combinations of releases that must not run together.
+
+use surgepage_client::ClientError;
+use surgepage_local_cluster::NodeId;
+use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::{ProtocolVersion, ReplicaId, ServerId};
+
+use super::{PREVIOUS_RELEASE, UpgradedCluster};
+use crate::harness::wait_until;
+
+const REPLICA: NodeId = NodeId::LogReplica(ReplicaId(2));
+const PAGE_SERVER: NodeId = NodeId::PageServer(ServerId(1));
+
+async fn check_release_is_refused(release: &str) {
+    let cluster = UpgradedCluster::create(release, |_, _| {});
+    cluster.old.start(REPLICA).unwrap();
+    cluster.old.start(PAGE_SERVER).unwrap();
+    cluster.current.start_all().unwrap();
+    let refusal =
+        "log-replica:2 has protocol version 1 (release 0.1.x), but version 2 (release 0.2.0)";
+    cluster.wait_for_log_line(NodeId::LogReplica(ReplicaId(0)), refusal).await;
+    let result = cluster.connect().call_replica(ReplicaId(2), &GetReplicaStatus {}).await;
+    let error: ClientError = result.unwrap_err();
+    assert!(error.to_string().contains(refusal), "{error}");
+}
+
+#[tokio::test]
+async fn node_of_0_1_0_is_refused_with_both_versions() {
+    check_release_is_refused("0.1.0").await
+}
+
+#[tokio::test]
+async fn node_of_0_1_1_is_refused_with_both_versions() {
+    check_release_is_refused("0.1.1").await
+}
+
+#[tokio::test]
+async fn raise_waits_for_stopped_nodes_and_then_excludes_the_previous_release() {
+    let cluster = UpgradedCluster::create(PREVIOUS_RELEASE, |_, _| {});
+    cluster.old.start_all().unwrap();
+    cluster.wait_until_ready().await;
+    cluster.old.kill_all();
+    let nodes = cluster.current.list_nodes().into_iter();
+    for node in nodes.filter(|node| ![REPLICA, PAGE_SERVER].contains(node)) {
+        cluster.current.start(node).unwrap();
+    }
+    let client = cluster.connect();
+    for (node, expected_names) in
+        [(PAGE_SERVER, ": log-replica:2, page-server:1"), (REPLICA, ": log-replica:2")]
+    {
+        wait_until(&format!("the leader waits for{expected_names}"), async || {
+            let status = client.get_cluster_status().await;
+            let mut warnings = status.find_leader()?.warnings.iter();
+            let warning = warnings.find(|warning| warning.kind == "upgrade_incomplete")?;
+            warning.cause.ends_with(expected_names).then_some(())
+        })
+        .await;
+        assert_eq!(cluster.get_cluster_version().await, ProtocolVersion::PREVIOUS);
+        cluster.current.start(node).unwrap();
+    }
+    cluster.wait_for_current_version().await;
+    cluster.wait_until_ready().await;
+
+    cluster.current.stop(REPLICA).await.unwrap();
+    cluster.old.start(REPLICA).unwrap();
+    cluster.wait_for_log_line(REPLICA, "has format_version 3, but this node expects 2").await;
+    for node in [REPLICA, PAGE_SERVER] {
+        cluster.current.wipe(node).unwrap();
+        cluster.old.start(node).unwrap();
+        let refusal = "has protocol version 2 (release 0.2.0), but version 3 (release 0.3.0)";
+        cluster.wait_for_log_line(node, refusal).await;
+    }
+}
