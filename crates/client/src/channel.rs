@@ -72,7 +72,7 @@ impl Target {
             error => self.convert_error(error),
         })?;
         if let Some(leader) = self.forwards_to {
-            // A refusal, as from release 0.1.0, fails only this route.
+            // A refusal fails only this route.
             let reply = connection.call(&ForwardToLeader { leader }).await;
             reply.map_err(|error| self.convert_error(std::io::Error::other(error)))?;
         }

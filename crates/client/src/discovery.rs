@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use surgepage_protocol::control::discovery::{GetLogView, LogView, MovedReplica};
-use surgepage_protocol::control::log::{GetSavedPosition, GetShardMap, SetReplicaAddress};
+use surgepage_protocol::control::log::{GetSavedPosition, SetReplicaAddress};
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Endpoint, TransportError};
@@ -20,7 +20,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::channel::Channel;
 use crate::client::{SharedState, retry_until_timeout};
 use crate::knowledge::{READER_POLL_INTERVAL, find_majority_epoch};
 use crate::reporting::send_reports;
@@ -59,17 +58,6 @@ async fn run_polls(state: Weak<SharedState>) {
     }
 }
 
-async fn fetch_log_view(replica: &Arc<Channel>) -> Result<LogView, ClientError> {
-    match replica.call(&GetLogView {}).await {
-        // Release 0.1.0 lacks the method, and states its epoch only in the shard map.
-        Err(ClientError::Service(ServiceError::Invalid { .. })) => {
-            let map = replica.call(&GetShardMap {}).await?;
-            Ok(LogView { epoch: map.epoch, shard_map_version: map.version, ..LogView::default() })
-        }
-        result => result,
-    }
-}
-
 impl SharedState {
     async fn poll_and_search(self: &Arc<Self>) {
         if let Some(reused_addresses) = self.poll_replicas().await
@@ -90,7 +78,7 @@ impl SharedState {
         let (replicas, knowledge) = (&self.log_service.replicas, &self.log_service.knowledge);
         let start_time = Instant::now();
         let mut calls: FuturesUnordered<_> = (0..replicas.len())
-            .map(|index| async move { (index, fetch_log_view(&replicas[index]).await) })
+            .map(|index| async move { (index, replicas[index].call(&GetLogView {}).await) })
             .collect();
         let mut votes = vec![ANY_EPOCH; replicas.len()];
         let mut reused_addresses = Vec::new();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{Subscribe, Unsubscribe};
 use surgepage_protocol::control::multiplexing::{
@@ -9,7 +10,6 @@ use surgepage_protocol::control::multiplexing::{
 };
 use surgepage_protocol::frame::Frame;
 use surgepage_protocol::shard::ServerEntry;
-use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 
 use crate::multiplexer::{
@@ -40,7 +40,7 @@ enum Link {
 
 impl LogChannel {
     /// Opens a channel to `replica` at `address`. It has its own connection if there is no
-    /// `multiplexer`, or if the replica's release cannot multiplex.
+    /// `multiplexer`.
     pub async fn open(
         connector: &Connector,
         multiplexer: Option<&Multiplexer>,
@@ -48,12 +48,8 @@ impl LogChannel {
         address: &str,
     ) -> Result<Self, TransportError> {
         if let Some(multiplexer) = multiplexer {
-            match multiplexer.get_connection(connector, replica, address).await {
-                Err(TransportError::Service(ServiceError::Invalid { .. })) => {}
-                result => {
-                    return Ok(Self(Link::Multiplexed { connection: result?, subscription: None }));
-                }
-            }
+            let connection = multiplexer.get_connection(connector, replica, address).await?;
+            return Ok(Self(Link::Multiplexed { connection, subscription: None }));
         }
         let connection = connector.connect(address, Endpoint::LogReplica(replica)).await?;
         Ok(Self(Link::Direct(connection)))

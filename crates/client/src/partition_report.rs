@@ -154,7 +154,6 @@ impl PartitionDetector {
         let (Endpoint::LogReplica(leader), client_id) = (endpoint, self.client_id) else { return };
         for replica in self.replicas.iter().filter(|replica| replica.target.endpoint != endpoint) {
             let replica = replica.clone();
-            // The result is ignored: a replica of release 0.1.0 refuses both methods.
             tokio::spawn(timeout(PROBE_TIMEOUT, async move {
                 match caller {
                     Caller::Writer => {

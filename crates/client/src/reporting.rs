@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use surgepage_protocol::ServerId;
 use surgepage_protocol::control::clients::{CLIENT_REPORT_INTERVAL, ClientCounters, ReportClient};
-use surgepage_protocol::control::log::GetSavedPosition;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::SharedState;
@@ -45,10 +44,7 @@ pub(crate) async fn send_reports(state: Weak<SharedState>) {
                 }
                 // The next report includes this one.
                 Err(error) if error.is_retryable() => continue,
-                // A version-1 replica lacks the method, and does not name the leader.
-                Err(_) => drop(
-                    log_service.call_leader(&GetSavedPosition {}, CLIENT_REPORT_INTERVAL).await,
-                ),
+                Err(error) => tracing::debug!(%error, "the leader refused a client's report"),
             }
         }
         (counters, start_time) = (ClientCounters::default(), now);

@@ -110,17 +110,12 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
             {
                 result?;
             }
-            // A peer without an incarnation is of release 0.1.0, which lacks the method.
-            if incarnation.is_some() {
-                probe_health(handle, peer, &mut connection, &mut segment_counts).await?;
-            }
+            probe_health(handle, peer, &mut connection, &mut segment_counts).await?;
         }
         call_peer(handle, peer, &mut connection, &GetReplicaStatus {}).await?;
-        if incarnation.is_some() {
-            // A client's poll ends at the first majority, which may never include this peer.
-            let view = call_peer(handle, peer, &mut connection, &GetLogView {}).await?;
-            handle.0.client.merge_moved_replicas(&view.moved_replicas);
-        }
+        // A client's poll ends at the first majority, which may never include this peer.
+        let view = call_peer(handle, peer, &mut connection, &GetLogView {}).await?;
+        handle.0.client.merge_moved_replicas(&view.moved_replicas);
         // A second process uses the peer's id. The address may be a name that has moved to it.
         let time =
             handle.inspect_replica(|replica| replica.peer_processes.find_rejection_time(peer));

@@ -67,11 +67,10 @@ impl Stubs {
 
     async fn poll_log_view(self: Arc<Self>, replica: ReplicaId) -> Result<()> {
         let mut connection = self.connect_replica(replica).await?;
-        // A version-1 replica has no such method.
-        while connection.call(&GetLogView {}).await.is_ok() {
+        loop {
+            connection.call(&GetLogView {}).await?;
             sleep(MAX_POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
     async fn follow_shard_map(self: Arc<Self>, replica: ReplicaId) -> Result<()> {

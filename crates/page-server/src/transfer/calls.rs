@@ -18,7 +18,6 @@ use super::TransferError;
 use super::archive_access::{find_archive_range, open_archive};
 use super::page_reconstruction::reconstruct_pages;
 use super::peer::Peer;
-use super::recent_position::RecentPosition;
 use super::reconstruction::ReconstructionHandle;
 use super::source_verification::{verify_archived_shards, verify_peer_shard};
 use crate::server::Server;
@@ -92,13 +91,9 @@ impl CallRunner {
                 let status = client.call_leader(&GetReplicaStatus {}).await?;
                 CallReply::LeaderStatus(Box::new(ReplicaStatus { saved, ..status }))
             }
-            Call::ListPages { peer, request } => {
-                let recent = RecentPosition::new(client);
-                CallReply::PageList(
-                    self.call_peer(peer, async |peer| peer.list_pages(&recent, &request).await)
-                        .await?,
-                )
-            }
+            Call::ListPages { peer, request } => CallReply::PageList(
+                self.call_peer(peer, async |peer| peer.list_pages(&request).await).await?,
+            ),
             Call::CopyIntervals { peer, ids, epoch } => CallReply::Intervals(
                 self.call_peer(peer, async |peer| peer.copy_intervals(&ids, epoch).await).await?,
             ),

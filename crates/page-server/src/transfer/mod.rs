@@ -4,7 +4,6 @@
 
 mod archive_access;
 mod calls;
-mod legacy_listing;
 mod migrated_store;
 mod page_reconstruction;
 mod page_source;

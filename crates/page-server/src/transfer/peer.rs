@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use surgepage_format::{FileId, PageId};
+use surgepage_format::PageId;
 use surgepage_protocol::control::log::SavedPosition;
-use surgepage_protocol::control::page_server::{
-    GetFileSize, ListPages, PageList, StartStoreComparison,
-};
+use surgepage_protocol::control::page_server::{ListPages, PageList, StartStoreComparison};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageInterval;
@@ -17,7 +15,6 @@ use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 use surgepage_worker::IntervalId;
 
 use super::TransferError;
-use super::legacy_listing::{self, ListSource};
 use super::recent_position::RecentPosition;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,24 +34,6 @@ async fn run_with_timeout<T>(
         .map_err(|_| TransferError::Timeout(timeout))??)
 }
 
-impl ListSource for Peer {
-    async fn request_part(&mut self, request: &ListPages) -> Result<PageList, TransferError> {
-        run_with_timeout(REQUEST_TIMEOUT, self.0.call(request)).await
-    }
-
-    /// Only the refusal of a request with another version states it.
-    async fn request_map_version(&mut self, request: &ListPages) -> Result<u64, TransferError> {
-        let ListPages { position, epoch, .. } = *request;
-        let request = GetFileSize { file: FileId(0), position, epoch, shard_map_version: 0 };
-        match run_with_timeout(REQUEST_TIMEOUT, self.0.call(&request)).await {
-            Err(TransferError::Peer(TransportError::Service(ServiceError::WrongServer {
-                shard_map_version,
-            }))) => Ok(shard_map_version),
-            result => result.map(|_| request.shard_map_version),
-        }
-    }
-}
-
 impl Peer {
     pub async fn connect(
         connector: &Connector,
@@ -71,22 +50,14 @@ impl Peer {
 
     /// Makes an unconfirmed store readable on this connection. Its pages must not be stored.
     pub async fn start_comparison(&mut self) -> Result<(), TransferError> {
-        match run_with_timeout(REQUEST_TIMEOUT, self.0.call(&StartStoreComparison {})).await {
-            // Earlier releases lack the method, and answer reads without it.
-            Err(TransferError::Peer(TransportError::Service(ServiceError::Invalid { .. }))) => {
-                Ok(())
-            }
-            result => result,
-        }
+        run_with_timeout(REQUEST_TIMEOUT, self.0.call(&StartStoreComparison {})).await
     }
 
     pub(super) async fn list_pages(
         &mut self,
-        recent: &RecentPosition<'_>,
         request: &ListPages,
     ) -> Result<PageList, TransferError> {
-        let get_saved_position = async || Ok(recent.get_position().await?.position);
-        legacy_listing::list_pages(self, request, get_saved_position).await
+        run_with_timeout(REQUEST_TIMEOUT, self.0.call(request)).await
     }
 
     /// Returns every page of `shard` that may exist at a retained position.
@@ -98,8 +69,7 @@ impl Peer {
         let (mut listing, mut page_ids) = (PageListing::default(), Vec::new());
         while let Some(cursor) = listing.get_next_cursor() {
             let SavedPosition { position, epoch } = recent.get_position().await?;
-            let part =
-                self.list_pages(recent, &ListPages { shard, position, epoch, cursor }).await?;
+            let part = self.list_pages(&ListPages { shard, position, epoch, cursor }).await?;
             page_ids.extend(listing.add_part(part));
         }
         Ok(page_ids)

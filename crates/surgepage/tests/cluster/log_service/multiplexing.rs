@@ -1,6 +1,5 @@
 //! Subscriptions that share a connection, as those of a large cluster's page server do.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -8,15 +7,15 @@ use surgepage_client::{LogChannel, Multiplexer, PageId, SavedBatch};
 use surgepage_format::Position;
 use surgepage_format::native::RECORD_HEADER_BYTES;
 use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::control::multiplexing::{EnableMultiplexing, WINDOW_BYTES};
-use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
-use surgepage_protocol::{ReplicaId, ServerId, ServiceError};
+use surgepage_protocol::{ReplicaId, ServerId};
 use surgepage_transport::{Connector, Listener, TransportError};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -154,35 +153,6 @@ async fn every_channel_fails_with_a_silent_or_closed_connection() {
             cluster.resume(node);
             cluster.client.get_saved_position().await.unwrap();
         }
-    }
-}
-
-#[tokio::test]
-async fn channels_to_a_version_1_replica_have_their_own_connections() {
-    let cluster = LogCluster::create(1, |_| {});
-    let config = Arc::new(cluster.get_config().clone());
-    let mut listener = Listener::bind(&config, NodeId::LogReplica(REPLICA)).await.unwrap();
-    // Like version 1, this replica refuses an unknown method. It takes one request on a connection.
-    tokio::spawn(async move {
-        loop {
-            let incoming = listener.accept().await;
-            tokio::spawn(async move {
-                let mut connection = incoming.finish_handshake().await.unwrap();
-                let frame = connection.reader.read_frame().await.unwrap();
-                let reply = match frame.parse_json::<ControlCall>().unwrap().method.as_str() {
-                    Subscribe::METHOD => Ok(Lineage::default()),
-                    method => Err(ServiceError::invalid(format!(
-                        "a log replica has no method {method:?}"
-                    ))),
-                };
-                connection
-                    .sender
-                    .send(|output| Subscribe::encode_reply(output, frame.request_id, &reply));
-            });
-        }
-    });
-    for mut channel in open_channels(&cluster, &Multiplexer::new(Handle::current())).await {
-        assert_eq!(channel.read_frame().await.unwrap().kind, FrameKind::ControlReply);
     }
 }
 

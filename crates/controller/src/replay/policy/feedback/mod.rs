@@ -35,9 +35,6 @@ const DUE_LAG_FRACTION: f64 = 0.9;
 /// The same while replay is limited for the sake of reads.
 const OVERDUE_LAG_FRACTION: f64 = 0.95;
 
-/// The same outside the in-sync set. A leader of release 0.1.0 requires 19% of headroom to rejoin.
-const REJOINING_LAG_FRACTION: f64 = 0.78;
-
 /// The pace exceeds the need by a factor that falls over these lags. The first pass needs the larger
 /// one, and the smaller one gives [`crate::replay::STEADY_LAG_FRACTION`].
 const PACE_MARGINS: [f64; 2] = [1.06, 1.0];
@@ -132,8 +129,8 @@ impl ReplayPolicy for FeedbackPolicy {
         let page_rate = page_rate.max(memory_page_rate);
         self.read_guard.add_sample(&delta, page_rate, sample.next_append_bytes > 0);
 
-        let due_lag = if sample.is_in_sync { DUE_LAG_FRACTION } else { REJOINING_LAG_FRACTION };
-        let replay_up_to = backlog.get_position(due_lag).max(self.age_limit.get_due_position());
+        let replay_up_to =
+            backlog.get_position(DUE_LAG_FRACTION).max(self.age_limit.get_due_position());
         let is_saturated = self.add_page_credit(&delta, page_rate)
             || sample.replayed < replay_up_to.min(sample.received);
         let is_overloaded = is_saturated && peak_lag > LIMITING_LAG_FRACTION;
