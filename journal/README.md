@@ -94,6 +94,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [The load generator](design/operations/load-generator.md)
 - [Descriptors and extreme input](design/operations/input-limits.md)
 - [Monitoring and live controls](design/operations/monitoring.md)
+- [Protocol versions, and one previous release](design/operations/protocol-versions.md)
 - [Ids that outlive their process or their log](design/operations/process-identity.md)
 - [Sizing](design/operations/sizing.md)
 - [Where roles are checked, and what TLS costs](design/operations/transport-security.md)

@@ -15,7 +15,7 @@
 - **Limit:** a copy that an earlier release rebuilt from the foreign store confirms it, and so does a second foreign store. Only the newest version
   of each page is compared. In an archive of 0.1.0, a snapshot of another archive with the same `cluster_id` is not detected.
   A comparison with the archive in every case was rejected: each upgrade would download the database and depend on the archive, and a snapshot of
-  0.1.0 proves no difference. `foreign_store_is_refused_although_the_other_copy_was_rebuilt_from_it` is expected to fail.
+  0.1.0 proves no difference. A store whose every copy was already foreign at the upgrade cannot be detected, so docs/upgrading.md lists it under the data that may already be wrong.
 - **Test:** `upgrade_refuses_the_store_of_another_cluster_while_the_other_copy_is_down`, `migrated_store_is_refused_if_it_differs_from_the_other_copy`,
   `migrated_store_is_refused_if_it_differs_from_the_log` and `migrated_postgres_store_is_refused_if_one_page_differs`.
 - **Cost:** the first start after 0.1.0 reads the whole store and its peers' copies before it takes clients. It waits while nothing can confirm
