@@ -318,7 +318,8 @@ impl Store {
         self.replay.run_oldest_step(&mut self.pages, max_position)
     }
 
-    /// Retries the replay that disk read errors have suspended. Its records stay pending meanwhile.
+    /// Retries the replay that read errors or checksum mismatches have suspended. Its records stay
+    /// pending meanwhile. Call it every 500 ms, since the calls also time the wait for a damage marker.
     pub fn resume_suspended_replay(&mut self) {
         self.replay.resume_suspended_tasks(&mut self.pages);
     }

@@ -1,6 +1,7 @@
 //! Starts and schedules replay tasks: for long chains, for memory, and oldest first. A page has at
 //! most one task.
 
+mod mismatch_timer;
 mod task;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use hashbrown::HashMap;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
+use self::mismatch_timer::MismatchTimer;
 pub(crate) use self::task::ReplayCause;
 use self::task::{MIN_DENSE_STRIPE_PAGES, ReplayTask};
 use crate::catalog::{ActivePage, Ordinal, ShardState, Urgency, list_ordinals};
@@ -55,6 +57,7 @@ pub(crate) struct Replay {
     runnable_tasks: [VecDeque<Ordinal>; 4],
     record_bytes: usize,
     attempt_count: u32,
+    mismatch_timer: MismatchTimer,
     /// How many of the oldest pages have been prefetched.
     prefetched_count: usize,
     /// Whether oldest-first replay is starting tasks that wait for the disk.
@@ -174,6 +177,7 @@ impl Replay {
     }
 
     pub fn resume_suspended_tasks(&mut self, pages: &mut Pages) {
+        self.mismatch_timer.handle_tick();
         let tasks = self.tasks.iter().filter(|(_, task)| task.is_suspended);
         for ordinal in BTreeSet::from_iter(tasks.map(|(ordinal, _)| *ordinal)) {
             self.start_version(pages, ordinal);
@@ -277,7 +281,7 @@ impl Replay {
                 continue;
             };
             let earlier_record_count = pages.counters.records_replayed;
-            let needs_start = task.continue_version(pages, ordinal);
+            let needs_start = task.continue_version(pages, ordinal, &mut self.mismatch_timer);
             if task.is_suspended {
                 let (reads, failure_count) = (task.waiting_reads.drain(..), MAX_RETRY_COUNT + 1);
                 self.released_reads.extend(reads.map(|read| OpenRead { failure_count, ..read }));

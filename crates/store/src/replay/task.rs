@@ -2,6 +2,7 @@
 
 use surgepage_format::Position;
 
+use super::mismatch_timer::MismatchTimer;
 use crate::catalog::{ActivePage, Ordinal, PageChange, QueueState, Version};
 use crate::location::Content;
 use crate::memory::Admission;
@@ -100,7 +101,12 @@ impl ReplayTask {
     }
 
     /// Does one step on the loaded `state`. Returns whether [`Self::start_version`] must follow.
-    pub fn continue_version(&mut self, pages: &mut Pages, ordinal: Ordinal) -> bool {
+    pub fn continue_version(
+        &mut self,
+        pages: &mut Pages,
+        ordinal: Ordinal,
+        mismatch_timer: &mut MismatchTimer,
+    ) -> bool {
         if !pages.catalog.table.get_active(ordinal).is_some_and(|page| page.is_replaying) {
             return true;
         }
@@ -109,12 +115,13 @@ impl ReplayTask {
             if self.failure_count <= MAX_RETRY_COUNT {
                 return true;
             }
-            if failure == LoadFailure::ReadError {
+            let is_mismatch = failure == LoadFailure::ChecksumMismatch;
+            pages.counters.checksum_failures += u64::from(is_mismatch);
+            if !(is_mismatch && mismatch_timer.record_mismatch()) {
                 (self.is_suspended, self.failure_count) = (true, 1);
                 pages.report_damaged_page(pages.catalog.table.get_page_id(ordinal));
                 return false;
             }
-            pages.counters.checksum_failures += 1;
             self.state = Reconstruction::from_marker(Content::DAMAGED, self.state.target);
         }
         let page_id = pages.catalog.table.get_page_id(ordinal);

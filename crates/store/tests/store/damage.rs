@@ -24,7 +24,17 @@ pub fn replace_file(harness: &mut Harness, file: StoreFile, mut bytes: Vec<u8>) 
 
 #[test]
 fn read_errors_during_replay_destroy_no_page() {
+    assert_failed_reads_destroy_no_page(false);
+}
+
+#[test]
+fn wrong_bytes_for_20_seconds_during_replay_destroy_no_page() {
+    assert_failed_reads_destroy_no_page(true);
+}
+
+fn assert_failed_reads_destroy_no_page(is_read_failure_silent: bool) {
     let mut harness = Harness::new(1, 64 << 20);
+    harness.is_read_failure_silent = is_read_failure_silent;
     harness.append_uniform_records(300, 2000);
     harness.apply_everything();
     harness.restart(false);
@@ -32,14 +42,55 @@ fn read_errors_during_replay_destroy_no_page() {
     harness.append_uniform_records(300, 2000);
     harness.horizon = harness.log.end;
     harness.ingest_frame(usize::MAX);
-    harness.run_until_idle(Position::MAX);
-    harness.commit();
+    // A worker resumes replay twice a second.
+    for _ in 0..40 {
+        harness.store.resume_suspended_replay();
+        harness.run_until_idle(Position::MAX);
+        harness.commit();
+    }
 
     harness.failing_read_count = 0;
     harness.apply_everything();
     for page_id in harness.list_page_ids() {
         assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
     }
+}
+
+#[test]
+fn lasting_damage_of_many_pages_delays_replay_only_once() {
+    let mut harness = Harness::new(1, 64 << 20);
+    harness.append_uniform_records(2000, 10_000);
+    harness.apply_everything();
+    harness.restart(false);
+    (harness.failing_read_count, harness.is_read_failure_silent) = (u32::MAX, true);
+    harness.append_uniform_records(2000, 10_000);
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position::MAX);
+    assert!(harness.store.poll_damaged_page().is_some(), "a repair does not wait");
+    let resume_count = (1..100).find(|_| {
+        harness.store.resume_suspended_replay();
+        harness.run_until_idle(Position::MAX);
+        harness.store.get_usage().pending_page_count == 0
+    });
+    assert_eq!(resume_count, Some(60));
+}
+
+#[test]
+fn dropped_middle_version_leaves_no_newer_position_dependent_on_the_older_one() {
+    let mut harness = Harness::new(1, 64 << 20);
+    let old_image = append_image_with_trailer(&mut harness, PAGE.block);
+    harness.apply_everything();
+    let [middle, newest] = [1, 2].map(|byte| {
+        harness.log.append_record(PAGE, Operation::Write { offset: 0, data: &[byte] });
+        harness.apply_everything();
+        harness.log.end
+    });
+    let mut images = read_file(&mut harness, StoreFile::Images);
+    images.as_chunks_mut().0.iter_mut().find(|image| **image == old_image).unwrap()[100] ^= 1;
+    replace_file(&mut harness, StoreFile::Images, images);
+    assert_eq!(harness.read_page(PAGE, newest), Ok(()));
+    assert_eq!(harness.read_page(PAGE, middle), Err(ReadError::Damaged));
+    assert_eq!(harness.store.poll_damaged_page(), Some(PAGE));
 }
 
 #[test]

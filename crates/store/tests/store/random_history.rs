@@ -248,7 +248,18 @@ impl RandomRun {
             12..20 => self.check_file_size(),
             20..22 => harness.deallocate_free_space(),
             22..24 => harness.store.shorten_journal(),
-            24 if self.has_read_errors => harness.failing_read_count = harness.random.u32(..30),
+            24 if self.has_read_errors => {
+                if harness.is_read_failure_silent && harness.random.bool() {
+                    // Only a mismatch that lasts this long makes replay store damage markers.
+                    harness.failing_read_count = u32::MAX;
+                    let position = harness.store.get_replayed_position() + 1;
+                    for _ in 0..60 {
+                        harness.run_until_idle(position);
+                        harness.store.resume_suspended_replay();
+                    }
+                }
+                harness.failing_read_count = harness.random.u32(..30);
+            }
             50..80 if phase.has_frequent_repairs => self.repair_page(page_id),
             80..120 if phase.has_short_history => harness.horizon = harness.log.end,
             510..900 if phase.has_slow_reads => {}
@@ -286,7 +297,8 @@ impl RandomRun {
                 }
                 ReadError::ShardAbsent => state == ShardState::Absent,
                 ReadError::Damaged => self.has_read_errors && self.harness.is_read_failure_silent,
-                ReadError::Unreadable => !self.harness.is_read_failure_silent,
+                // A read that needs suspended replay gets this after a checksum mismatch too.
+                ReadError::Unreadable => self.has_read_errors,
                 _ => false,
             };
             assert!(is_expected, "{request:?} failed: {error}");
