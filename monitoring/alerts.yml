@@ -21,6 +21,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Writes have stopped or logs have diverged. /readyz of {{ $labels.instance }} gives the cause."
+      - alert: SurgepageNoPrimary
+        # A primary that crashes or hangs raises SurgepageWritesStoppedOrDiverged instead.
+        expr: max by (job) (surgepage_warning{kind="no_primary"})
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No PostgreSQL primary or stream has been started, or the last one was stopped.
       - alert: SurgepageNoLogLeader
         expr: count by (job) (up{job=~"surgepage(-.+)?"}) unless max by (job) (surgepage_log_leader) == 1
         for: 15s

@@ -23,6 +23,15 @@ fn find_missing_copies(placement: &PlacementStatus) -> Option<Warning> {
     })
 }
 
+/// A primary that has died keeps its session, and is the problem `exclusive_writer_silent`.
+fn find_missing_primary(handle: &LogHandle) -> Option<Warning> {
+    let is_missing = handle.get_config().record_format == "postgres"
+        && !handle.inspect_replica(|replica| replica.get_log().get_state().has_exclusive_writer());
+    let cause = "no primary or stream runs; start one with `postgres start`, `postgres promote` or \
+                 `postgres stream`";
+    is_missing.then(|| Warning::new("no_primary", cause))
+}
+
 pub(crate) async fn sample_warnings(handle: LogHandle) {
     let (mut log, mut has_joined) = (WarningLog::default(), false);
     let mut election_time = Instant::now();
@@ -37,6 +46,7 @@ pub(crate) async fn sample_warnings(handle: LogHandle) {
         } else if election_time.elapsed() >= FIRST_REPORT_TIMEOUT {
             warnings
                 .extend(handle.0.placement_status.borrow().as_ref().and_then(find_missing_copies));
+            warnings.extend(find_missing_primary(&handle));
         }
         has_joined |= status.leader.is_some() && status.is_current;
         if has_joined && status.leader.is_none() {

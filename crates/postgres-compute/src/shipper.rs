@@ -5,6 +5,7 @@
 //! large one, which the next writer completes or abandons.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use surgepage_client::{Client, ClientError, PendingAppend, Writer};
@@ -32,6 +33,18 @@ struct WalPrefix {
     identifying_record: Option<Position>,
 }
 
+/// How long an unreachable log may delay a stop.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Closes `writer`. A failure loses nothing, so it is only logged.
+pub async fn close_writer(writer: &Writer) {
+    let result = tokio::time::timeout(CLOSE_TIMEOUT, writer.close_by_reference()).await;
+    if let Err(error) = result.unwrap_or(Err(ClientError::Timeout { timeout: CLOSE_TIMEOUT })) {
+        let writer = writer.get_id();
+        tracing::warn!(%error, %writer, "cannot close the writer, so status may report it as silent");
+    }
+}
+
 pub struct WalShipper {
     client: Client,
     writer: Writer,
@@ -56,6 +69,7 @@ impl WalShipper {
     ) -> Result<Self> {
         store.record_epoch(client).await?;
         let writer = client.open_persistent_exclusive_writer().await?;
+        writer.keep_session_on_drop();
         let saved = find_last_record_end(Some(client), store, writer.get_initial_log_end()).await?;
         let cutter = WalCutter::new(identity, saved);
         let saved = WalPrefix { record_end: saved, identifying_record: None };
@@ -69,6 +83,11 @@ impl WalShipper {
             may_start_in_padding: false,
             minimal_wal: WalSummary::default(),
         })
+    }
+
+    /// Ends the session after a deliberate stop. Any other end leaves it open, which fails `status`.
+    pub async fn close(&self) {
+        close_writer(&self.writer).await
     }
 
     /// Returns the end of the previous writer's WAL, which can be inside a large record.

@@ -5,7 +5,7 @@ mod session;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 
@@ -58,6 +58,8 @@ struct SharedState {
     /// The highest [`Outcome::refusal_count`] that the caller has received.
     observed_refusal_count: AtomicU64,
     next_batch_index: AtomicU64,
+    /// Whether the session stays open when its task ends.
+    keeps_session: AtomicBool,
     unreported_errors: Mutex<UnreportedErrors>,
 }
 
@@ -120,6 +122,12 @@ impl Writer {
         self.state.pushback_count.load(Relaxed)
     }
 
+    /// Makes only [`Self::close`] end the session. A holder that drops the writer after an error then
+    /// shows as a silent exclusive writer, like one that has crashed.
+    pub fn keep_session_on_drop(&self) {
+        self.state.keeps_session.store(true, Relaxed);
+    }
+
     /// Saves `batch` atomically and returns its positions. Cancelling the call does not withdraw a
     /// batch that is already submitted.
     pub async fn append(&self, batch: impl Into<Bytes>) -> Result<Appended, ClientError> {
@@ -175,6 +183,7 @@ impl Writer {
     /// Like [`Self::close`], for a writer that is shared. It may be cancelled and repeated. Waiting
     /// and later calls of [`Self::submit`] fail with [`ServiceError::Fenced`].
     pub async fn close_by_reference(&self) -> Result<(), ClientError> {
+        self.state.keeps_session.store(false, Relaxed);
         self.window_slots.close();
         self.channels.lock().expect("the lock is never poisoned").take();
         let result = match self.task.peek() {

@@ -145,6 +145,10 @@ impl Session {
             () = self.save_all_batches() => {}
             () = close_timeout => {}
         }
+        if self.state.keeps_session.load(Relaxed) {
+            cleanup.disarm();
+            return Ok(());
+        }
         if !(self.window.is_empty() && self.submissions.is_empty()) {
             return Err(create_abandoned_error());
         }

@@ -20,9 +20,6 @@ use crate::entry::ControlCommand;
 /// A holder without an append or a renewal for this long is presumed dead.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long a refused shared writer counts as waiting.
-const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
-
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A shorter idle time is not replicated, so a holder that renews causes no log entries.
@@ -36,8 +33,6 @@ pub(super) struct SessionTracker {
     next_sample_time: Duration,
     /// Each session's last sequence number, and the `clock` at its latest activity.
     activity: BTreeMap<WriterId, (u64, Duration)>,
-    /// The `clock` at the latest refusal of a shared writer.
-    refusal_time: Option<Duration>,
 }
 
 impl SessionTracker {
@@ -156,15 +151,13 @@ impl SessionTracker {
     pub fn find_problem(&self, state: &LogState) -> Option<Problem> {
         let writer = state.find_open_exclusive_writer()?;
         let idle_time = Some(self.get_idle_time(writer)).filter(|time| *time >= SILENCE_TIMEOUT)?;
-        let is_blocking = match find_idle_timeout(state, writer) {
-            Some(timeout) => idle_time < timeout,
-            // The holder may send no renewals, or only exclusive writers may use this log.
-            None => (self.refusal_time)
-                .is_some_and(|time| self.clock - time <= idle_time.min(REFUSAL_MEMORY)),
-        };
+        // Only an expired session lets another writer open without fencing it.
+        let is_blocking =
+            find_idle_timeout(state, writer).is_none_or(|timeout| idle_time < timeout);
         let cause = format!(
-            "exclusive writer {writer} has been silent for {} s; if its process has ended, run \
-             `writers close {writer}`",
+            "exclusive writer {writer} has been silent for {} s; restart or replace its process, \
+             such as a PostgreSQL primary or stream, or run `writers close {writer}` to leave it \
+             stopped",
             idle_time.as_secs()
         );
         let impact = if is_blocking { Impact::WritesStopped } else { Impact::Degraded };
@@ -190,7 +183,6 @@ impl SessionTracker {
                 )))
             }
             _ => {
-                self.refusal_time = Some(self.clock);
                 Err(ServiceError::Fenced { reason: format!("exclusive session {writer} is open") })
             }
         }
@@ -204,6 +196,13 @@ impl SessionTracker {
 fn find_writer_by_key(state: &LogState, request_key: u64) -> Option<WriterId> {
     let mut holders = state.get_annotations().writers.iter();
     holders.find(|(_, holder)| holder.request_key == Some(request_key)).map(|(writer, _)| *writer)
+}
+
+impl LogState {
+    /// Returns whether an exclusive session is open, whether or not its holder is alive.
+    pub fn has_exclusive_writer(&self) -> bool {
+        self.find_open_exclusive_writer().is_some()
+    }
 }
 
 /// Returns whether `writer` is an exclusive session that never expires.

@@ -58,6 +58,13 @@ impl WalFlusher {
         Ok((log_end, writer_id))
     }
 
+    /// Ends the primary's session after its clean shutdown.
+    pub async fn close_writer(&self) {
+        if let Some(writer) = &*self.writer.lock().await {
+            writer.shipper.close().await;
+        }
+    }
+
     /// Returns whether the log had no other writer's WAL when the call began.
     pub async fn confirm_sole_writer(&self, client: &Client) -> Result<bool> {
         let log_end = client.get_saved_position().await?;

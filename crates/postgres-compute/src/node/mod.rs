@@ -500,7 +500,9 @@ impl ComputeNode {
             result = self.postmaster.wait_for_exit() => result?,
         }
         self.tasks.shutdown().await;
-        publisher::publish_shutdown_checkpoint(&self.context).await
+        publisher::publish_shutdown_checkpoint(&self.context).await?;
+        self.context.flusher.close_writer().await;
+        Ok(())
     }
 }
 

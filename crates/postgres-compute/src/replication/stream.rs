@@ -30,14 +30,33 @@ use crate::xlog_record::WalSummary;
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
-/// Appends the primary's WAL to the log, and reconnects after the primary fails. Returns only when
-/// continuing is impossible, as when another writer has fenced this one.
+/// Appends the primary's WAL to the log, and reconnects after the primary fails. It succeeds once
+/// `stop` has resolved, and fails when continuing is impossible, as when another writer has fenced
+/// this one.
 ///
 /// `local_directory` receives the primary's data directory, if that is readable on this machine.
 pub async fn stream_wal(
     config: &ClusterConfig,
     options: &StreamOptions,
     local_directory: &OnceLock<PathBuf>,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let mut shipper = None;
+    tokio::select! {
+        result = run_stream(config, options, local_directory, &mut shipper) => return result,
+        () = stop => {}
+    }
+    if let Some(shipper) = shipper {
+        shipper.close().await;
+    }
+    Ok(())
+}
+
+async fn run_stream(
+    config: &ClusterConfig,
+    options: &StreamOptions,
+    local_directory: &OnceLock<PathBuf>,
+    shipper: &mut Option<WalShipper>,
 ) -> Result<()> {
     let (store, client) = (MetadataStore::open(config).await?, Client::new(config)?);
     store.restore_mirrored_import(&client, false).await?;
@@ -53,8 +72,8 @@ pub async fn stream_wal(
     }
     saved_wal.store.store_stream_end(None).await?;
 
-    let mut shipper =
-        WalShipper::open(&saved_wal.client, &saved_wal.store, saved_wal.identity).await?;
+    let shipper = shipper
+        .insert(WalShipper::open(&saved_wal.client, &saved_wal.store, saved_wal.identity).await?);
     shipper.minimal_wal = WalSummary::new(&control_file);
     let mut log = LogReader::new(Some(&saved_wal.client), &saved_wal.store, saved_wal.start);
     while shipper.minimal_wal.has_minimal_level && log.get_position() < shipper.get_saved_position()
@@ -64,7 +83,7 @@ pub async fn stream_wal(
     shipper.minimal_wal.check_wal_level()?;
     let reader_xmin = watch_reader_xmin(saved_wal.client.clone()).await;
     loop {
-        match follow_primary(options, &saved_wal, &mut shipper, &reader_xmin).await {
+        match follow_primary(options, &saved_wal, shipper, &reader_xmin).await {
             Err(error) if !is_transient(&error) => return Err(error),
             Err(error) => tracing::warn!(%error, "reconnecting to the primary"),
             Ok(()) => tracing::info!("the primary has ended the stream; reconnecting"),

@@ -15,6 +15,7 @@ use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
 use crate::import::SourceDirectory;
 use crate::log_reader::LogReader;
+use crate::shipper::close_writer;
 use crate::snapshot::{
     FileKind, FileSet, MetadataStore, ShutdownFiles, Snapshot, StreamEnd, list_files,
 };
@@ -50,9 +51,16 @@ pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -
         store.publish_snapshot(snapshot, position).await?;
     } else {
         // A stream that still runs would move the end.
-        position = client.open_exclusive_writer().await?.get_initial_log_end();
+        position = fence_writers(&client).await?.get_initial_log_end();
     }
     store.store_stream_end(Some(StreamEnd { position, data_directory })).await.map(|()| position)
+}
+
+/// Fences every writer, and returns the closed session that did so.
+async fn fence_writers(client: &Client) -> Result<Writer> {
+    let writer = client.open_exclusive_writer().await?;
+    close_writer(&writer).await;
+    Ok(writer)
 }
 
 /// Fences the compute nodes that have taken over at `log_end` and have written no WAL yet. One that
@@ -60,7 +68,7 @@ pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -
 async fn fence_stalled_nodes(client: &Client, log_end: Position) -> Result<Writer> {
     // The first check spares a primary that has opened meanwhile.
     if client.get_saved_position().await? == log_end {
-        let writer = client.open_exclusive_writer().await?;
+        let writer = fence_writers(client).await?;
         if writer.get_initial_log_end() == log_end {
             return Ok(writer);
         }

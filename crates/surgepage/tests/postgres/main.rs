@@ -7,6 +7,7 @@ mod epochs;
 mod faults;
 mod forked_history;
 mod harness;
+mod health;
 mod import;
 mod import_catalog;
 mod import_source;

@@ -41,10 +41,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = StreamOptions { primary, slot };
     let (config, mut wait_for_signal) = (cluster.load_config()?, super::catch_stop_signals()?);
     let local_directory = std::sync::OnceLock::new();
-    tokio::select! {
-        result = stream_wal(&config, &options, &local_directory) => return Ok(result?),
-        () = wait_for_signal() => {}
-    }
+    stream_wal(&config, &options, &local_directory, wait_for_signal()).await?;
     let Some(path) = local_directory.get().filter(|path| is_server_stopped(path)) else {
         return Ok(());
     };

@@ -82,8 +82,8 @@ async fn dead_persistent_writer_is_reported_until_an_operator_closes_it() {
             .then_some(())
     })
     .await;
-    assert!(is_fenced(cluster.client.open_writer().await));
     assert_cluster_fails(&cluster, &format!("`writers close {id}`")).await;
+    assert!(is_fenced(cluster.client.open_writer().await));
     let writers = cluster.run_command(&["writers", "list", "--json"]).expect_json();
     assert!(writers[0]["id"] == id.0 && writers[0]["mode"] == "exclusive", "{writers}");
     let table = cluster.run_command(&["writers", "list"]).expect_success();
