@@ -1,33 +1,39 @@
-# Archives of earlier releases can be incomplete without a trace
+# Archives of 0.1.0 and 0.1.1 could be incomplete without a trace
 
-Both bugs are **open**, and no fix is possible that keeps those archives usable. Models reading the archive's code found them. This page is an argument; no code was tried.
+- **Found by:** models reading the archive's code.
+- **Symptom:** exports, restores and rebuilds silently lacked the pages that an old snapshot's writer had skipped (bug-backup-snapshot-skips-pages-after-move.md),
+  once the log before it had expired. A restore lacked an old named object that was lost or unlisted (bug-restore-omits-unlisted-object.md).
+- **Cause:** nothing records which pages or objects there should be.
+- **Fix:** both are refused unless `[archive]` has `accept_unverified_snapshots`. The check of snapshots is in `reconstruct_history`, which every reader passes.
+  A page's repair and a store's comparison bypass it, because they trust only the pages that such a snapshot has.
+- **Test:** `export_refuses_an_incomplete_snapshot_without_the_log_before_it`, `rebuild_from_an_unverified_snapshot_waits_until_it_is_accepted`,
+  `restore_copies_an_unlisted_object_of_an_earlier_release_or_fails` and `object_of_an_interrupted_write_stops_a_restore_only_in_an_old_archive`.
+- **Cost:** a position from before the upgrade needs the option once its log is the only other source and has expired.
 
-## A snapshot without `is_verified` can lack pages
-
-- **Symptom:** if the log before such a snapshot has expired, exports, restores and rebuilds lack the pages that its writer skipped (bug-backup-snapshot-skips-pages-after-move.md).
-- **Test:** `export_refuses_an_incomplete_snapshot_without_the_log_before_it`, which is expected to fail.
+## Why a snapshot can only be refused
 
 Take two clusters with the same log after the snapshot's start. In the first, an expired record wrote a page that the snapshot skipped. In the second, that record wrote another page
-that the snapshot has, with the bytes that it already held. Retention has deleted the record and every older snapshot. A manifest lists the blocks that were written, and neither a
-page count nor a file size. So both archives hold the same pages and log, and the right export has the page in one case only. No reader of the archive can tell them apart.
+that the snapshot has, with the bytes that it already held. A manifest lists the blocks that were written, and neither a page count nor a file size. So both archives
+hold the same pages and log, and the right export has the page in one case only.
 
 | Other evidence | Why it is not enough |
 |---|---|
-| The page servers | They are used already: each takes its snapshots again after the upgrade. They cannot answer for a position behind their horizon, and a restore or rebuild runs because they are lost. |
-| Older snapshots and log | They are used already wherever they reach back to a verified snapshot, an import or the empty start. |
+| The page servers | Each takes its snapshots again after the upgrade. They cannot answer for a position behind their horizon, and a restore or rebuild runs because they are lost. |
+| Older snapshots and log | They are used wherever they reach back to a verified snapshot, an import or the empty start. |
 | A later record for a page that the snapshot lacks | Any record can be a page's first. |
 
-The only sound rule refuses every such snapshot. It recovers no page, and it makes every archive of those releases unusable once its first segment has expired, although most
-are complete. An automatic rebuild has no operator who could accept the risk. The exposure ends one `retention` after the upgrade, when the verified snapshots have replaced the others.
+0.2.0 left this open, since a refusal makes most such archives unusable although most are complete, and an automatic rebuild has no operator. A configuration key answers both:
+the rebuild retries, and `status` names the key. Plain use does not meet it, because of the new snapshots. A worker without any page did not take one, and now does.
 
-## A named object without an index entry can be omitted
+## When a named object is refused
 
-- **Symptom:** `restore` lacks an object that an earlier release wrote last, if it is lost, or absent from a valid listing (bug-restore-omits-unlisted-object.md).
-- **Test:** `restore_copies_an_unlisted_object_of_an_earlier_release_or_fails`, which is expected to fail.
+Only the listing gives an old object's name, so the sign of an incomplete index is a listed object without an entry.
 
-Only the listing gives such an object's name, so an archive whose listing omits it equals one that never had it. Listings that agree prove no more than one.
-The archive's owner could index what it lists, but that does not help an archive whose cluster never ran this release, or an object that is omitted by then. It is also unsound.
-A deletion removes the index entry and then the object, and one by an earlier release removes no entry. An owner that lists before the object is gone and indexes afterwards leaves
-a name without an object, which fails every later restore.
+| Rule | Verdict |
+|---|---|
+| Refuse every archive that 0.1.0 or 0.1.1 created | It would stop every restore of such a cluster for good, and no command writes these objects. |
+| Refuse every object without an entry | A write in progress, or one crash between the object and its entry, would fail restores. |
+| The same, only if the archive has no index or its identity lacks `indexes_objects` | Chosen. |
+| Let the owner index what it lists | Unsound: it can index a name whose object is being deleted, which fails every later restore. |
 
-A program that uses `Archive::put_object` can index its own objects by writing each once more. No command of the product writes an object that `restore` copies this way.
+If every old object is lost or unlisted, the archive equals one that never had any, and no rule can tell.
