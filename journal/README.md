@@ -64,6 +64,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Balancing reads by replay pressure](design/client/read-balancing.md)
 - [Reads beyond capacity](design/client/read-overload.md)
 - [The epoch lease, and how addresses spread](design/client/epoch-lease-and-address-discovery.md)
+- [A client stays in its epoch until the program accepts the next](design/client/accepted-epoch.md)
 
 ## The archive
 

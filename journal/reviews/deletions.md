@@ -15,7 +15,7 @@ were taken from their call sites and comments.
 | Drops versions, records and file sizes | `maintenance` | They are behind the replicated horizon, and no accepted read needs them. |
 | Drops a version between two others | `replay/task.rs` | The previous version and its records remain. They are not read again first. |
 | Removes pages | `truncation.rs` | A saved record says so. |
-| Replaces pending records with a damage marker | `replay/task.rs` | Repeated loads failed, the last by its checksum. A read error suspends replay instead. |
+| Replaces pending records with a damage marker | `replay/task.rs` | Loads have failed their checksum for 30 s. Until then, and after a read error, replay is suspended instead. |
 | Replaces a part of a page's history | `transfer.rs` | The peer's or the archive's verified interval covers those positions, and one commit holds both changes. |
 | Drops a shard that has moved | `worker`: `transfer/loader.rs` | The map says so, after a serving copy has reported that it holds all its shards, 3 s after the move. A diverged worker drops nothing. |
 | Drops an unfinished shard, or one from the archive that was never compared with the log | `loader.rs`, `log_state.rs` | It was never reported as loaded, so nothing relied on it. |
@@ -62,5 +62,7 @@ were taken from their call sites and comments.
 
 ## Where the proof is weaker
 
-- A disk that returns wrong bytes for three reads in a row, without an error, counts as damaged.
-- Replay drops a version between two others without reading the previous version again. Damage to that one is repaired like any other.
+- A disk that returns wrong bytes for 30 s, without an error, counts as damaged.
+- Replay drops a version between two others without reading the previous version again. No newer position depends on that one.
+
+[Both were tested](../bugs/store/bug-brief-wrong-bytes-destroy-pages.md), and the first was three reads until then.

@@ -9,7 +9,6 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 |---|---|---|
 | A trimmed log and a lost archive | The replicas keep only the metadata of the import or restore. | Each new metadata snapshot and its WAL on the replicas. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
-| An unverified snapshot, and unindexed objects | Nothing records which pages or objects there should be. | A refusal, which would make most archives of earlier releases unusable (../bugs/archive/bug-earlier-archives-cannot-be-verified.md). |
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A stream without retention | See ../bugs/postgres/bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
 | A copy of the only replica | See ../bugs/log/bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
@@ -60,7 +59,6 @@ Most come from reading the fixes, and none has an expected-failure test.
 - `log force-recover` cannot tell a page server of another copy whose leader had the same term.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
-- Some deletions rest on a weaker proof than a read of the replacement (deletions.md).
 - Nothing stops the old process of a replaced log replica if any replica runs an earlier release. A replaced page server process of 0.1.0 states no incarnation. Clients of earlier releases keep their bugs.
 - A process that keeps growing takes the disk space that a page server frees, so writes stay stopped. With `copies = 1` and `no_archive`, a full log stops writes by design.
 - `memory_limit` can still be passed by one page's whole history during its repair, and perhaps by a whole segment from S3. A replica queues up to 250 MB of one position for each subscriber.
@@ -101,7 +99,6 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - The repair of a damaged segment does not check the archive's owner again.
 - A late segment of a lost log among the eight newest may refuse every claim. A stopped old leader's unsaved entries may make a lossless claim need `--accept-loss-after`.
 - An export fails for a foreign segment that only a later segment covers.
-- `restore` of a PostgreSQL cluster can write to the source's archive, where it repairs a damaged first copy.
 - A repeated restore that picks a newer snapshot may leave a gap in `initial-wal/`, which a primary retries without end under `wal_keep_size`.
 
 ### PostgreSQL
