@@ -15,6 +15,7 @@ use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::overrides::ActiveOverrides;
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus, WorkerStatus};
 use surgepage_protocol::control::statistics::LatencyHistogram;
+use surgepage_protocol::lineage::get_term_sequence;
 use surgepage_protocol::{ServerId, WorkerId};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
@@ -204,7 +205,7 @@ impl Observations {
         }
         match status {
             NodeStatus::LogReplica(replica) => {
-                self.term = self.term.max(replica.term);
+                self.term = self.term.max(get_term_sequence(replica.term));
                 self.saved = self.saved.max(replica.saved);
             }
             NodeStatus::PageServer(server) => {

@@ -14,7 +14,7 @@ use surgepage_protocol::control::holders::{WriterEntry, WriterMode};
 use surgepage_protocol::control::log::BatchId;
 use surgepage_protocol::control::metadata::MetadataRecord;
 use surgepage_protocol::control::overrides::{ActiveOverrides, TimedOverride};
-use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::lineage::{Lineage, find_history_id, get_term_sequence};
 use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
@@ -120,9 +120,12 @@ impl LogState {
     ///
     /// No id of a lost log may be assigned again. A start from empty disks draws another base. A
     /// forced recovery skips many terms, and draws an offset within that gap, since an earlier
-    /// recovery may have started from the same disk. Ids stay below 2^53.
+    /// recovery may have started from the same disk. The history id gives an offset within the term's
+    /// range. Ids stay below 2^53.
     pub(crate) fn compute_first_id(&self, term: u64) -> u64 {
-        self.lineage.get_first_epoch() / 2 + (term << 20) + self.lineage.get_epoch() % (1 << 39)
+        let history_offset = u64::from(find_history_id(term).unwrap_or(0) >> 12);
+        let term_offset = (get_term_sequence(term) << 20) + history_offset;
+        self.lineage.get_first_epoch() / 2 + term_offset + self.lineage.get_epoch() % (1 << 39)
     }
 
     /// Returns the last of the small ids that version 1 gave leases, or 0.

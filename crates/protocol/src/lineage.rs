@@ -5,10 +5,12 @@
 //! logs in which the same leader wrote a position are equal up to there.
 
 mod archive;
+mod term;
 
 pub use archive::ArchiveLineage;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+pub use term::{advance_term, find_history_id, get_term_sequence};
 
 /// In a request, accepts a worker of any epoch. No epoch has this id.
 pub const ANY_EPOCH: u64 = 0;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::lineage::advance_term;
 use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::{ProtocolVersion, ReplicaId};
 
 use super::message::Body;
 use super::quorum::proves_log_is_empty;
@@ -61,10 +62,17 @@ impl Consensus {
     }
 
     pub(super) fn start_election(&mut self, is_pre_vote: bool) {
-        self.start_election_skipping_terms(is_pre_vote, 0)
+        self.start_election_for_term(is_pre_vote, advance_term(self.vote.term, 1, None))
     }
 
-    fn start_election_skipping_terms(&mut self, is_pre_vote: bool, skipped_term_count: u64) {
+    /// Returns whether no replica runs release 0.2.0, which takes a history id for a forced recovery.
+    /// After a restart, the replica may not know that the raise of the version is committed.
+    pub(super) fn allows_history_id(&self) -> bool {
+        self.log.compute_end_state().get_cluster_version().is_at_least(ProtocolVersion::V0_3)
+    }
+
+    /// A pre-vote does not enter `term`.
+    fn start_election_for_term(&mut self, is_pre_vote: bool, term: u64) {
         if self.is_stopping || !self.may_elect_log(self.log.get_end()) {
             return;
         }
@@ -74,7 +82,7 @@ impl Consensus {
                 return;
             }
         } else {
-            self.cast_vote(self.vote.term + skipped_term_count + 1, self.id, self.log.get_end());
+            self.cast_vote(term, self.id, self.log.get_end());
         }
         // A repeated pre-vote keeps its id, so replies that are slower than the retries still count.
         let election_id = match &self.role {
@@ -211,8 +219,10 @@ impl Consensus {
             // A lost continuation of this log may have used the next terms. Only the term tells its
             // records from new ones at the same positions.
             let Range { start, end } = SKIPPED_TERM_COUNTS;
-            let skipped_term_count = start + self.draw_random() % (end - start);
-            return self.start_election_skipping_terms(false, skipped_term_count);
+            let random = self.draw_random();
+            let history_id = self.allows_history_id().then_some((random >> 32) as u32);
+            let term = advance_term(self.vote.term, start + random % (end - start) + 1, history_id);
+            return self.start_election_for_term(false, term);
         }
         self.has_proven_voters = has_proven_voters;
         self.become_leader()

@@ -20,6 +20,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::lineage::{advance_term, get_term_sequence};
 
 use self::election::Election;
 use self::follower::Follower;
@@ -56,6 +57,11 @@ const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How far a forced recovery advances the term, past any that a lost disk has used.
 pub(crate) const TERMS_PER_EPOCH: u64 = 1_000_000;
+
+/// Returns whether a forced recovery lies between `first_term` of an epoch and `term`.
+pub(crate) fn follows_recovery(term: u64, first_term: u64) -> bool {
+    get_term_sequence(term) >= get_term_sequence(first_term) + TERMS_PER_EPOCH
+}
 
 enum Role {
     /// The replica knows no leader of its term.
@@ -230,7 +236,9 @@ impl Consensus {
     /// Moves to a term whose leader begins a new epoch, which this replica then accepts. An empty disk
     /// must pass the other replicas' `highest_term`, or its forced proof would be an earlier one.
     pub fn join_recovery(&mut self, highest_term: u64) {
-        let term = self.vote.term.max(highest_term) + TERMS_PER_EPOCH;
+        // A lost disk's term with a history id is greater than every term without one.
+        let history_id = self.allows_history_id().then_some(0);
+        let term = advance_term(self.vote.term.max(highest_term), TERMS_PER_EPOCH, history_id);
         self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
         self.become_leaderless();
     }

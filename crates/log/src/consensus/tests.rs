@@ -1,12 +1,17 @@
 //! How long three replicas stop commits after a failure, in simulated time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::NativeFormat;
 
+use surgepage_protocol::ProtocolVersion;
+use surgepage_protocol::lineage::{Origin, find_history_id};
+
 use super::*;
+use crate::annotations::Annotation;
+use crate::entry::{ControlCommand, LogPoint};
 use crate::storage::StorageWrite;
 use crate::{LinkSample, LogState, Replica, Request, RequestToken};
 
@@ -33,6 +38,20 @@ struct Cluster {
 
 impl Cluster {
     fn new(seed: u64, sync_millis: u64, request_interval_millis: u64) -> Self {
+        let create_empty_log = || {
+            let (vote, commit, entries, damage, segment_start) = Default::default();
+            let state = LogState::new(Position(0));
+            RecoveredLog { vote, state, commit, entries, damage, segment_start }
+        };
+        Self::start_from(create_empty_log, seed, sync_millis, request_interval_millis)
+    }
+
+    fn start_from(
+        create_log: impl Fn() -> RecoveredLog,
+        seed: u64,
+        sync_millis: u64,
+        request_interval_millis: u64,
+    ) -> Self {
         let create_config = |id| LogReplicaConfig { id: ReplicaId(id), ..Default::default() };
         let config = Arc::new(ClusterConfig {
             log_replicas: (0..3).map(create_config).collect(),
@@ -41,9 +60,7 @@ impl Cluster {
             ..ClusterConfig::default()
         });
         let create_node = |id: u32| {
-            let (vote, commit, entries, damage, segment_start) = Default::default();
-            let state = LogState::new(Position(0));
-            let log = RecoveredLog { vote, state, commit, entries, damage, segment_start };
+            let log = create_log();
             let (format, seed) =
                 (Arc::new(NativeFormat::default()), mix_bits(1 + 3 * seed + u64::from(id)));
             let replica =
@@ -259,4 +276,35 @@ fn stall_during_a_long_transfer_causes_no_election() {
     cluster.run_for(1500);
     assert_eq!(cluster.get_term(), term);
     assert!(cluster.measure_millis_to_commit() < 1500);
+}
+
+/// Starts the replicas from the same older disks of epoch 7, and returns their leader's origin.
+fn continue_older_disks(version: ProtocolVersion, seed: u64) -> Origin {
+    let create_log = || {
+        let mut state = LogState::new(Position(0));
+        state.apply_control(ControlCommand::StartTerm(Position(0), Origin { epoch: 7, term: 1 }));
+        state.apply_control(ControlCommand::Annotate(Annotation::ClusterVersion(version)));
+        state.index = 1;
+        let vote = VoteRecord { term: 1, trust: DiskTrust::Unproven, ..VoteRecord::default() };
+        let commit = LogPoint { term: 1, index: 1, position: Position(0) };
+        RecoveredLog { vote, state, commit, entries: Vec::new(), damage: None, segment_start: None }
+    };
+    let mut cluster = Cluster::start_from(create_log, seed, 2, 10);
+    cluster.run_for(1500);
+    let lineage = cluster.nodes[cluster.find_leader()].replica.compute_end_lineage();
+    lineage.get_newest_origin().expect("the leader has begun its term")
+}
+
+#[test]
+fn continuations_of_the_same_older_disks_never_share_a_term() {
+    // With 1,024 possible terms, about 19 pairs of them would.
+    let origins = (0..200).map(|seed| continue_older_disks(ProtocolVersion::V0_3, seed));
+    let origins = BTreeSet::from_iter(origins);
+    assert_eq!(origins.len(), 200);
+    assert!(origins.iter().all(|origin| origin.epoch == 7));
+}
+
+#[test]
+fn term_has_no_history_id_during_an_upgrade() {
+    assert_eq!(find_history_id(continue_older_disks(ProtocolVersion::V0_2, 0).term), None);
 }

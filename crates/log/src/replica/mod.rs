@@ -14,13 +14,13 @@ use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::control::log::{DiskTrust, LeaderStatistics, ReplicaStatus};
 use surgepage_protocol::control::problem::{Impact, Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
-use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::lineage::{Lineage, Origin, get_term_sequence};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
 
 pub use self::log_creation::LogCreation;
 pub(crate) use self::relocation::find_configured_address;
-use crate::consensus::{Consensus, TERMS_PER_EPOCH};
+use crate::consensus::{Consensus, follows_recovery};
 use crate::entry::Entry;
 use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
 use crate::output::Output;
@@ -30,6 +30,9 @@ use crate::{
     EncodedShardMap, EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request,
     RequestToken,
 };
+
+/// Later terms then stay below 2^63, which a page server's lineage file needs.
+const MAX_RECOVERED_SEQUENCE: u64 = 1 << 30;
 
 /// How often [`Replica::handle_tick`] should be called.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -146,7 +149,7 @@ impl Replica {
         let (lineage, term) =
             (self.get_log().get_state().get_lineage(), self.consensus.get_vote().term);
         lineage.includes_epoch(peer_epoch)
-            || lineage.get_epoch_start().is_none_or(|first| term >= first.term + TERMS_PER_EPOCH)
+            || lineage.get_epoch_start().is_none_or(|first| follows_recovery(term, first.term))
     }
 
     /// Returns [`Self::accepts_peer_epoch`], and records a refused sender as a problem.
@@ -279,10 +282,9 @@ impl Replica {
     /// Lets this replica follow the epoch that a forced recovery is about to begin.
     /// `highest_term` is that of any replica.
     pub fn join_recovery(&mut self, highest_term: u64) -> Result<(), ServiceError> {
-        if highest_term > u32::MAX.into() {
+        if get_term_sequence(highest_term) > MAX_RECOVERED_SEQUENCE {
             return Err(ServiceError::invalid(format!(
-                "highest_term {highest_term} is above {}",
-                u32::MAX
+                "the sequence of highest_term {highest_term} is above {MAX_RECOVERED_SEQUENCE}"
             )));
         }
         self.consensus.join_recovery(highest_term);

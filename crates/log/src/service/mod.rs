@@ -55,7 +55,7 @@ use self::sessions::SessionTracker;
 use self::warnings::SampledWarnings;
 use self::writer_shares::WriterShares;
 use crate::annotations::Annotation;
-use crate::consensus::{Consensus, TERMS_PER_EPOCH};
+use crate::consensus::{Consensus, follows_recovery};
 use crate::entry::ControlCommand;
 use crate::replica::find_configured_address;
 use crate::{EncodedShardMap, Limits, Reply, Request, RequestToken, Response};
@@ -114,7 +114,7 @@ fn propose_term_start(
 ) -> u64 {
     let term = consensus.get_vote().term;
     let epoch = match proposer.state.get_lineage().get_epoch_start() {
-        Some(first) if term - first.term < TERMS_PER_EPOCH => first.epoch,
+        Some(first) if !follows_recovery(term, first.term) => first.epoch,
         // 53 bits survive every JSON parser.
         _ => consensus.draw_random() >> 11 | 1,
     };

@@ -5,6 +5,7 @@ use std::fmt;
 use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::clients::{ClientCounters, ClientEntry};
 use surgepage_protocol::control::log::{LeaderStatistics, ReplicaStatus};
+use surgepage_protocol::lineage::get_term_sequence;
 
 use super::{MetricDefinition, MetricWriter};
 
@@ -12,8 +13,8 @@ use super::{MetricDefinition, MetricWriter};
 const REPLICA_METRICS: &[MetricDefinition<ReplicaStatus>] = &[
     ("surgepage_log_leader", "Whether the replica is the leader.",
         |status| (status.leader == Some(status.id)).into()),
-    ("surgepage_log_term", "The Raft term.",
-        |status| status.term as f64),
+    ("surgepage_log_term", "The sequence number of the Raft term.",
+        |status| get_term_sequence(status.term) as f64),
     ("surgepage_log_handovers_total", "Handovers because the leader was slow or partly cut off.",
         |status| status.handover_count as f64),
     ("surgepage_log_saved_bytes_total", "The end of the saved log.",

@@ -6,6 +6,7 @@ use surgepage_protocol::byte_size::format_bytes;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::page_server::ServerStatus;
+use surgepage_protocol::lineage::get_term_sequence;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 
 use crate::arguments::{ClientArguments, OutputArguments};
@@ -79,7 +80,7 @@ fn format_replica(replica: &NodeStatus<ReplicaId, ReplicaStatus>) -> Vec<String>
         };
         let log_size = format_bytes(status.saved.bytes_since(status.trimmed));
         let state = format!("{state}{}", if status.is_disk_full { ", disk full" } else { "" });
-        [status.term.to_string(), status.saved.to_string(), log_size, state]
+        [get_term_sequence(status.term).to_string(), status.saved.to_string(), log_size, state]
     })
 }
 
