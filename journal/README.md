@@ -13,6 +13,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Telling a lost log file from a trim](design/log/log-file-loss.md)
 - [Who may begin a log](design/log/log-creation.md)
 - [Late evidence of lost records stops the log](design/log/late-evidence-of-loss.md)
+- [A random id in each term](design/log/random-terms.md)
 - [Log throughput and fan-out](design/log/log-throughput.md)
 - [Fan-out to many workers](design/log/fan-out.md)
 - [Relays](design/log/relays.md)
@@ -69,6 +70,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 ## The archive
 
 - [Snapshots plus log](design/archive/archive.md)
+- [Origins in the names of the archive's objects](design/archive/origins.md)
 - [One owner for each archive](design/archive/archive-ownership.md)
 - [Rebuilding from the archive at 4,000 workers](design/archive/archive-shard-log.md)
 - [Writing a directory archive on the disk that serves reads](design/archive/archive-writes.md)

@@ -17,9 +17,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A clone in a claim | See ../bugs/log/bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
 | A former directory in a claim | See ../bugs/log/bug-claim-trusts-outdated-directory.md. | `--accept-loss-after` for all stopped replicas, which breaks every documented move. |
 | Slow subscribers | See ../bugs/log/bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
-| A snapshot of lost or replaced WAL | See ../bugs/postgres/bug-snapshot-of-overwritten-wal.md and ../bugs/postgres/bug-old-primary-publishes-lost-metadata.md. | The log's lineage in the archive, and an origin in each snapshot, which earlier releases did not write. |
 | A deleted shutdown manifest | See ../bugs/postgres/bug-lost-shutdown-snapshot-empties-unlogged-tables.md. | A record of the upload in another object. |
-| A late segment | See ../bugs/log/bug-replaced-replica-uploads-lost-records.md. | An epoch in each segment, which changes the format. |
 | A new archive's lost start | See ../bugs/log/bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
 | A paused only replica and restarted page servers | See ../bugs/log/bug-t13log-restarted-servers-accept-move-of-paused-replica.md. | No fix was attempted. |
 | A replica that is down during a claim | See ../bugs/client/bug-t13log-replica-down-during-claim-misleads-clients.md. | No fix was attempted. |
@@ -52,11 +50,9 @@ Most come from reading the fixes, and none has an expected-failure test.
 - `archive position` can refuse the 1 to 2 s after a follower's pause.
 - Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
 - `log force-recover` needs an upgraded survivor.
-- A page server or replica of an earlier release can still write lost records to the archive after a forced recovery.
 - A repair starts only after one leader has seen a server's silence for all of `rereplication_timeout`, so more frequent elections postpone it.
 - A replica that is both refused and relocated loses its refusal at a new archive URL, and serves at its former addresses while that URL is unreachable (3 of 3 runs).
 - A server that is added within 50 ms of the first election after a move of all replicas leaves them without a shard map until they restart.
-- `log force-recover` cannot tell a page server of another copy whose leader had the same term.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
 - Nothing stops the old process of a replaced log replica if any replica runs an earlier release. A replaced page server process of 0.1.0 states no incarnation. Clients of earlier releases keep their bugs.
@@ -96,15 +92,13 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Archive
 
-- The repair of a damaged segment does not check the archive's owner again.
-- A late segment of a lost log among the eight newest may refuse every claim. A stopped old leader's unsaved entries may make a lossless claim need `--accept-loss-after`.
+- A stopped old leader's unsaved entries may make a lossless claim need `--accept-loss-after`.
 - An export fails for a foreign segment that only a later segment covers.
 - A repeated restore that picks a newer snapshot may leave a gap in `initial-wal/`, which a primary retries without end under `wal_keep_size`.
 
 ### PostgreSQL
 
 - `end-stream` during a stalled first start deletes that node's state. A crash before the node writes it again was not tried.
-- `archive create` may not carry `takeovers/` over.
 - A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
 
