@@ -70,6 +70,8 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Log and clients
 
+Apart from those about moves and copies, these describe delays, refusals or false warnings, and none a lost record or a wrong answer.
+
 - A copy whose `cluster.toml` names the original's page servers cannot be told from a move.
 - After an abandoned move that followed a replacement, a page server that restarts can learn the abandoned addresses from one that still runs.
 - On a link below about 2.6 MB/s, the batches before a truncation may be refused before it arrives, on every attempt.
