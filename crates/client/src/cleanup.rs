@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
-use surgepage_protocol::control::log::GetSavedPosition;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
-use crate::{Client, ClientError};
+use crate::Client;
 
 /// How long a cleanup request is retried in the background. It outlasts an outage of the log.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -32,7 +30,7 @@ impl<Request: ControlRequest + Send + Sync> Drop for CleanupGuard<Request> {
     fn drop(&mut self) {
         let Some((client, request)) = self.call.take() else { return };
         self.runtime.spawn(async move {
-            if let Err(error) = client.call_confirmed_leader(&request).await {
+            if let Err(error) = client.call_leader(&request).await {
                 tracing::debug!(method = Request::METHOD, %error, "a cleanup request failed");
             }
         });
@@ -46,20 +44,6 @@ impl Client {
     ) -> CleanupGuard<Request> {
         let call = Some((self.with_timeout(CLEANUP_TIMEOUT), request));
         CleanupGuard { call, runtime: Handle::current() }
-    }
-
-    /// Like [`Self::call_leader`], for a method that version 1 lacks. A version-1 follower calls
-    /// such a request invalid instead of naming the leader.
-    pub async fn call_confirmed_leader<Request: ControlRequest>(
-        &self,
-        request: &Request,
-    ) -> Result<Request::Response, ClientError> {
-        match self.call_leader(request).await {
-            Err(ClientError::Service(ServiceError::Invalid { .. })) => {}
-            result => return result,
-        }
-        self.call_leader(&GetSavedPosition {}).await?;
-        self.call_leader(request).await
     }
 
     /// Returns a handle for the next step of a call that began at `start_time`.

@@ -59,7 +59,7 @@ async fn send_renewals(client: Client, writer: WriterId) {
     let client = client.with_timeout(MIN_SILENCE_TIMEOUT);
     loop {
         sleep(RENEWAL_INTERVAL).await;
-        if let Err(error) = client.call_confirmed_leader(&RenewWriter { writer }).await {
+        if let Err(error) = client.call_leader(&RenewWriter { writer }).await {
             tracing::debug!(%writer, %error, "cannot renew the session");
         }
     }

@@ -63,9 +63,9 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     if let Action::Limit { ref name, write_rate, read_rate, .. } = action {
         let limit =
             ClientLimit { write_bytes_per_second: write_rate, read_pages_per_second: read_rate };
-        client.call_confirmed_leader(&LimitClient { name: name.clone(), limit }).await?;
+        client.call_leader(&LimitClient { name: name.clone(), limit }).await?;
     }
-    let clients = client.call_confirmed_leader(&ListClients {}).await?;
+    let clients = client.call_leader(&ListClients {}).await?;
     let header = ["NAME", "LOG", "COMMIT P99", "READS/S", "FAILED/S", "READ P99", "LIMIT"];
     output.print(&clients, |clients| format_table(&header, clients.iter().map(format_row)))
 }
