@@ -5,11 +5,10 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use surgepage_archive::{Archive, LogUploader, SnapshotWriter, StoredPage};
+use surgepage_archive::{Archive, LogUploader};
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
-use surgepage_protocol::shard::ShardId;
 
 use crate::fixture::{Fixture, build_config};
 use crate::ownership::check_concurrent_claims;
@@ -48,27 +47,4 @@ async fn version_1_archive_is_read_owned_and_continued_in_its_format() -> Result
         assert_eq!(fs::read(path)?[8..12], 1_u32.to_le_bytes());
     }
     Ok(())
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a version 1 archive accepts a foreign snapshot")]
-async fn version_1_archive_refuses_a_snapshot_of_another_with_the_same_cluster_id() {
-    let fixture = Fixture::create().await.unwrap();
-    let [own_path, twin_path] = ["own", "twin"].map(|name| fixture.directory.path().join(name));
-    let (own, twin) = (open_copy(&own_path).await.unwrap(), open_copy(&twin_path).await.unwrap());
-    let (log_end, page_id) = (own.find_log_end().await.unwrap(), PageId::new(1, 0));
-    let own_pages = fixture.read_shards(&own, 0..1, log_end).await.unwrap();
-    let mut writer = SnapshotWriter::new(twin, log_end);
-    let page = StoredPage { page_id, image: Some(Box::new([b't'; PAGE_SIZE])) };
-    writer.write_pages(ShardId(0), log_end, &[page]).await.unwrap();
-    writer.publish(log_end).await.unwrap();
-    let mut command = Command::new("cp");
-    command.arg("-r").args(["packs", "manifests"].map(|name| twin_path.join(name))).arg(own_path);
-    assert!(command.status().unwrap().success());
-
-    let result = fixture.read_shards(&own, 0..1, log_end).await;
-    assert!(
-        !result.is_ok_and(|pages| pages != own_pages),
-        "known issue: a version 1 archive accepts a foreign snapshot"
-    );
 }

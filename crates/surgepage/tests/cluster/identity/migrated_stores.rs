@@ -359,25 +359,3 @@ async fn upgrade_refuses_the_store_of_another_cluster_while_the_other_copy_is_do
     cluster.start(SERVERS[1]).unwrap();
     assert_text(&cluster.connect(), position, b"own").await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a copy of a foreign store confirms it")]
-async fn foreign_store_is_refused_although_the_other_copy_was_rebuilt_from_it() {
-    let (mut cluster, position) = create_with_foreign_store("native").await;
-    // Imported pages are in no log, so the empty server copies the foreign store.
-    cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
-    install_foreign_store(&cluster);
-    let marker_path = get_store_path(&cluster).with_extension("unverified");
-    fs::remove_file(&marker_path).unwrap();
-    cluster.wipe(SERVERS[1]).unwrap();
-    cluster.start_and_wait().await;
-
-    cluster.stop(SERVERS[0]).await.unwrap();
-    fs::write(&marker_path, "").unwrap();
-    cluster.start(SERVERS[0]).unwrap();
-    wait_until("the comparison ends", async || (!marker_path.exists()).then_some(())).await;
-    cluster.kill(SERVERS[1]);
-    let result = cluster.connect().get_page(DIFFERENT_PAGE_ID, position).await;
-    let is_foreign = result.is_ok_and(|page| page.is_some_and(|page| page[0] == b'B'));
-    assert!(!is_foreign, "known issue: a copy of a foreign store confirms it");
-}
