@@ -13,6 +13,7 @@ use surgepage_protocol::{ReplicaId, ServerId};
 use crate::Summary;
 use crate::environment::Environment;
 use crate::faults::{FaultInjector, cancel_disk_errors, heal_faults, remove_previous_hosts};
+use crate::log::archive_objects::ArchiveObjects;
 use crate::log::checker::LogChecker;
 use crate::log::health_probes::exchange_probes;
 use crate::log::lease_holder::LeaseHolder;
@@ -47,6 +48,7 @@ pub struct Cluster {
     moves_shards: bool,
     pages: PageModel,
     log: LogChecker,
+    archive_objects: ArchiveObjects,
     faults: FaultInjector,
     max_fault_interval_micros: u64,
     /// How many page server faults accompany each fault of the log.
@@ -89,6 +91,7 @@ impl Cluster {
             postponed_recovery: None,
             moves_shards: world.random.bool(),
             log: LogChecker::new(world.config.start_position),
+            archive_objects: ArchiveObjects::new(seed, world.config.start_position),
             faults: FaultInjector::new(seed % 400 >= 300, &mut world),
             max_fault_interval_micros: [100_000, 400_000, 1_500_000][world.random.usize(..3)],
             server_fault_probability: [0.02, 0.15, 0.6][world.random.usize(..3)],
@@ -264,6 +267,9 @@ impl Cluster {
         propose_next_map(replicas, self.moves_shards && world.now < self.fault_phase_end, world);
         if !self.forced_recovery.is_running() {
             log.archived = pages.saved;
+        }
+        if !world.config.no_archive {
+            self.archive_objects.run_step(replicas, servers, log, world);
         }
         scrub_random_entries(replicas, world);
         if self.forced_recovery == ForcedRecovery::Finished {

@@ -54,6 +54,11 @@ impl LogChecker {
         1 + self.committed_entries.partition_point(|entry| entry.end.position < position) as u64
     }
 
+    /// Returns the committed entry with `index`.
+    pub fn find_entry(&self, index: u64) -> Option<&Entry> {
+        self.committed_entries.get(index as usize - 1)
+    }
+
     /// Forgets the committed entries that the surviving log, which ends at `log_end`, lacks.
     pub fn end_epoch(&mut self, log_end: LogPoint) {
         let LogPoint { mut term, mut index, .. } = log_end;

@@ -1,5 +1,6 @@
 //! The log service in the simulation: its replicas, their disks, its clients and its checker.
 
+pub mod archive_objects;
 pub mod checker;
 pub mod disk;
 mod frames;
