@@ -81,8 +81,8 @@ pub async fn download_segments(
             let next_start = next_starts.next();
             let mut current = match result {
                 // The next segment, of another uploader, holds the same records.
-                Err(ArchiveError::Corrupt { .. })
-                    if next_start.is_some_and(|start| start <= cursor) =>
+                Err(error)
+                    if error.is_damage() && next_start.is_some_and(|start| start <= cursor) =>
                 {
                     continue;
                 }

@@ -28,8 +28,8 @@ use tokio::time::{Instant, sleep};
 use crate::ArchiveError;
 use crate::paths::{IDENTITY_PATH, LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY};
 
-/// Enough parallel requests for 700 MB/s at 60 MB/s for each connection.
-pub const MAX_WRITES_IN_FLIGHT: usize = 12;
+/// Enough parallel segments for 880 MB/s, at 50 ms for each request and 60 MB/s for each connection.
+pub const MAX_WRITES_IN_FLIGHT: usize = 20;
 
 /// How many listings, deletions or small reads run at once.
 pub const MAX_SMALL_REQUESTS_IN_FLIGHT: usize = 64;

@@ -4,7 +4,11 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
+use surgepage_config::ClusterConfig;
+use surgepage_format::Position;
+
 use super::*;
+use crate::{Archive, LogUploader, SEGMENT_BYTES};
 
 const OBJECT_BYTES: usize = 1000;
 
@@ -26,6 +30,35 @@ async fn transfers_may_take_minutes() {
     });
     backend.put(&path, vec![2; OBJECT_BYTES], PutMode::Overwrite).await.unwrap();
     assert_eq!(backend.get(&path, None).await.unwrap(), vec![2; OBJECT_BYTES]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_uploads_overlap_and_wait_for_no_other_request() -> anyhow::Result<()> {
+    const SEGMENT_COUNT: u32 = 100;
+    // An upload takes 50 ms, and the time for a full segment at 60 MB/s.
+    let (request_time, upload_time) = (Duration::from_millis(50), Duration::from_millis(190));
+    let directory = tempfile::tempdir()?;
+    let archive = Some(ArchiveConfig::for_directory(directory.path()));
+    let mut archive =
+        Archive::open_or_create(&ClusterConfig { archive, ..ClusterConfig::default() }).await?;
+    let (backend, store, _) = create_throttled_backend().await;
+    archive.backend = backend;
+    store.config_mut(|config| {
+        (config.wait_get_per_call, config.wait_list_per_call) = (request_time, request_time);
+        config.wait_put_per_call = upload_time;
+    });
+    let (mut uploader, start_time) = (LogUploader::new(archive, Position(0)), Instant::now());
+    for _ in 0..SEGMENT_COUNT {
+        let mut segment = uploader.start_segment();
+        segment.push_batch(&[1]);
+        uploader.submit_segment(segment).await?;
+    }
+    uploader.finish().await?;
+    // The clock is simulated.
+    let byte_rate =
+        (u64::from(SEGMENT_COUNT) * SEGMENT_BYTES) as f64 / start_time.elapsed().as_secs_f64();
+    assert!(byte_rate > 700e6, "{byte_rate}");
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

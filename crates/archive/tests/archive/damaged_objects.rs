@@ -131,6 +131,16 @@ async fn redundant_segment_that_is_damaged_or_foreign_stops_no_read() -> Result<
 }
 
 #[tokio::test]
+async fn foreign_segment_that_a_later_one_covers_stops_no_read() -> Result<()> {
+    let (fixture, other) = (Fixture::create().await?, Fixture::create().await?);
+    fixture.upload_log(0..100, 100).await?;
+    fixture.upload_log(0..200, 200).await?;
+    other.upload_log(0..100, 100).await?;
+    fs::copy(&other.list_files("log")[0], &fixture.list_files("log")[0])?;
+    fixture.assert_pages_match(200).await
+}
+
+#[tokio::test]
 async fn snapshot_at_the_log_end_needs_no_segment() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..100, 100).await?;
