@@ -12,9 +12,6 @@ const OVERLOAD_PREFIX: &str = "the worker is overloaded";
 /// Starts the reason of a worker whose disk fails to read a page.
 const UNREADABLE_PREFIX: &str = "the disk failed a read";
 
-/// Precedes the position at the end of the reason for a damaged interval of a page.
-const PREVIOUS_INTERVAL_SEPARATOR: &str = "; its previous interval ends at ";
-
 /// A node's refusal of a request. It is the JSON body of an error frame, tagged by `code`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(tag = "code", rename_all = "snake_case")]
@@ -58,7 +55,15 @@ pub enum ServiceError {
     PositionMismatch { expected_start: Position, log_end: Position },
     /// Stored data failed its checksum, or redo failed. Another copy may still have the page.
     #[error("corrupt: {reason}")]
-    Corrupt { reason: String },
+    Corrupt {
+        reason: String,
+        /// In the reply for an interval of a page, where a copy of the page can continue.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        previous_interval_end: Option<Position>,
+    },
+    /// The two nodes of a connection have different fixed settings.
+    #[error("a fixed setting differs: {reason}")]
+    SettingsMismatch { reason: String },
     /// The request is malformed or past a limit.
     #[error("invalid request: {reason}")]
     Invalid { reason: String },
@@ -106,20 +111,23 @@ impl ServiceError {
         matches!(self, Self::Unavailable { reason } if reason.starts_with(UNREADABLE_PREFIX))
     }
 
+    /// Creates a [`Self::Corrupt`].
+    pub fn corrupt(reason: impl ToString) -> Self {
+        Self::Corrupt { reason: reason.to_string(), previous_interval_end: None }
+    }
+
     /// Adds to the [`Self::Corrupt`] of a page's interval where a copy can continue.
     pub fn with_previous_interval_end(self, end: Option<Position>) -> Self {
-        match (self, end) {
-            (Self::Corrupt { reason }, Some(Position(end))) => {
-                Self::Corrupt { reason: format!("{reason}{PREVIOUS_INTERVAL_SEPARATOR}{end}") }
-            }
-            (error, _) => error,
+        match self {
+            Self::Corrupt { reason, .. } => Self::Corrupt { reason, previous_interval_end: end },
+            error => error,
         }
     }
 
     /// Returns the position that [`Self::with_previous_interval_end`] has added.
     pub fn find_previous_interval_end(&self) -> Option<Position> {
-        let Self::Corrupt { reason } = self else { return None };
-        reason.rsplit_once(PREVIOUS_INTERVAL_SEPARATOR)?.1.parse().ok().map(Position)
+        let Self::Corrupt { previous_interval_end, .. } = self else { return None };
+        *previous_interval_end
     }
 
     /// Returns whether the same request can succeed later.

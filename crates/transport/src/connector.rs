@@ -30,13 +30,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(100);
 
-const MISMATCH_PREFIX: &str = "a fixed setting differs";
-
-/// Returns whether `error` is a node's refusal to use a peer with other fixed settings.
-pub fn is_settings_mismatch(error: &ServiceError) -> bool {
-    matches!(error, ServiceError::Invalid { reason } if reason.starts_with(MISMATCH_PREFIX))
-}
-
 /// Opens connections to the nodes of one cluster.
 #[derive(Clone)]
 pub struct Connector {
@@ -87,11 +80,13 @@ impl Connector {
         if let Some((settings, peer_settings)) = self.settings.as_ref().zip(peer_settings)
             && let Some([own_setting, peer_setting]) = settings.find_difference(&peer_settings)
         {
-            return Err(ServiceError::invalid(format!(
-                "{MISMATCH_PREFIX}: this node has {own_setting}, but {} has {peer_setting}; \
+            return Err(ServiceError::SettingsMismatch {
+                reason: format!(
+                    "this node has {own_setting}, but {} has {peer_setting}; \
                  correct the outdated cluster.toml, and start its node on an empty directory",
-                endpoint.get_node()
-            )));
+                    endpoint.get_node()
+                ),
+            });
         }
         Ok(())
     }

@@ -35,7 +35,7 @@ pub use acceptor::IncomingConnection;
 pub use access::NodeAuthorizer;
 pub use backlog::BacklogLimit;
 pub use connection::{Connection, parse_reply};
-pub use connector::{Connector, is_settings_mismatch};
+pub use connector::Connector;
 pub use descriptors::{SocketTasks, request_reserved_connections};
 pub use error::TransportError;
 pub use https::HttpsAcceptor;

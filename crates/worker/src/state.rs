@@ -89,6 +89,6 @@ impl SharedState {
         } else {
             format!("{} has not joined log epoch {epoch}", self.id)
         };
-        Err(ServiceError::Unavailable { reason })
+        Err(ServiceError::unavailable(reason))
     }
 }

@@ -104,7 +104,7 @@ impl RelaySession<'_> {
         } else if self.upstream.routes.lock_table().routes.len() >= MAX_SUBSCRIPTIONS_PER_CONNECTION
         {
             let reason = format!("the relay has {MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions");
-            return Err(ServiceError::Unavailable { reason }.into());
+            return Err(ServiceError::unavailable(reason).into());
         }
         let route = Route::Relayed(self.sender.clone(), id);
         self.subscriptions.insert(id, self.upstream.add_subscription(request, route));

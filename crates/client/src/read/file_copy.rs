@@ -25,7 +25,7 @@ impl Read<'_> {
                 .await?;
             if slot.into_page().is_some() {
                 let reason = page_id.file.describe_file_copy();
-                return Err(ServiceError::Corrupt { reason }.into());
+                return Err(ServiceError::corrupt(reason).into());
             }
         }
         Ok(())

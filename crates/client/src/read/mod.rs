@@ -381,7 +381,7 @@ impl<'a> Read<'a> {
 /// Makes one copy's `error` retryable if it only means that the read needs another copy.
 fn convert_partial_failure(error: ClientError) -> ClientError {
     match error {
-        ClientError::Service(ServiceError::Corrupt { reason }) => ServiceError::unavailable(
+        ClientError::Service(ServiceError::Corrupt { reason, .. }) => ServiceError::unavailable(
             format!("one copy is corrupt, and another is unavailable: {reason}"),
         )
         .into(),

@@ -53,7 +53,7 @@ async fn find_answering_server(client: &surgepage_client::Client) -> Result<u8, 
 }
 
 fn create_corrupt_error() -> ServiceError {
-    ServiceError::Corrupt { reason: "checksum".to_owned() }
+    ServiceError::corrupt("checksum")
 }
 
 #[tokio::test]

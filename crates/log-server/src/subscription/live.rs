@@ -82,7 +82,7 @@ impl LiveFanout {
         self.start_catch_up(lagging);
         if is_heartbeat && !self.handle.inspect_replica(Replica::is_current) {
             let reason = format!("log replica {} is behind or has no leader", self.handle.get_id());
-            end_subscriptions(&mut self.fanout, &ServiceError::Unavailable { reason });
+            end_subscriptions(&mut self.fanout, &ServiceError::unavailable(reason));
         }
     }
 

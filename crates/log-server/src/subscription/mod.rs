@@ -84,7 +84,7 @@ fn update_progress(handle: &LogHandle, fanout: &mut Fanout<Target>) {
 }
 
 fn convert_split_error(error: RecordError) -> ServiceError {
-    ServiceError::Corrupt { reason: format!("a saved batch does not split: {error}") }
+    ServiceError::corrupt(format!("a saved batch does not split: {error}"))
 }
 
 fn end_subscriptions(fanout: &mut Fanout<Target>, error: &ServiceError) {

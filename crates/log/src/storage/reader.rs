@@ -64,7 +64,7 @@ impl ReadError {
 impl From<ReadError> for ServiceError {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Damaged(_) => Self::Corrupt { reason: error.to_string() },
+            ReadError::Damaged(_) => Self::corrupt(error),
             ReadError::Trimmed { .. } | ReadError::Io(_) => Self::unavailable(error),
         }
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures_util::future::{join_all, select_all};
 use surgepage_client::{Client, ClientError};
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::GetReplicaStatus;
-use surgepage_transport::is_settings_mismatch;
 use surgepage_worker::SourceClass;
 use tokio::time::sleep;
 
@@ -30,7 +30,7 @@ pub(crate) async fn watch_log_replicas(server: Arc<Server>, client: Client) -> S
         loop {
             let status = client.call_replica(id, &GetReplicaStatus {}).await;
             if let Err(ClientError::Handshake { cause, .. }) = &status
-                && is_settings_mismatch(cause)
+                && matches!(cause, ServiceError::SettingsMismatch { .. })
             {
                 mismatched_ids.borrow_mut().insert(id);
                 if 2 * mismatched_ids.borrow().len() > server.config.log_replicas.len() {

@@ -161,7 +161,7 @@ fn convert_page_error(
             ServiceError::WrongServer { shard_map_version: shards.map.version }
         }
         ReadError::Damaged | ReadError::RedoFailed => {
-            ServiceError::Corrupt { reason: format!("page {}: {error}", request.page_id) }
+            ServiceError::corrupt(format!("page {}: {error}", request.page_id))
         }
         ReadError::Unreadable => ServiceError::unreadable_page(request.page_id),
         error => convert_read_error(error, request.position, horizon),
@@ -187,8 +187,6 @@ pub(super) fn convert_read_error(
         ReadError::ShardAbsent | ReadError::ShardLoading => {
             ServiceError::unavailable(SHARD_NOT_LOADED_REASON)
         }
-        ReadError::Damaged | ReadError::RedoFailed => {
-            ServiceError::Corrupt { reason: error.to_string() }
-        }
+        ReadError::Damaged | ReadError::RedoFailed => ServiceError::corrupt(error),
     }
 }
