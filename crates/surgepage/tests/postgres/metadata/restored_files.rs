@@ -102,7 +102,8 @@ fn restore_leaves_a_damaged_copy_in_its_source_unchanged() -> Result<()> {
     let names = database.runtime.block_on(async {
         Archive::open_read_only(source).await?.list_objects("postgres").await
     })?;
-    let name = names.iter().find(|name| name.contains("/snapshots/")).context("no snapshot")?;
+    let prefix = format!("postgres/{}/snapshots/", source.cluster_id);
+    let name = names.iter().find(|name| name.starts_with(&prefix)).context("no snapshot")?;
     let root = source.archive.as_ref().unwrap().url.trim_start_matches("file://");
     let path = format!("{root}/objects/{name}");
     fs::write(&path, "damaged")?;
