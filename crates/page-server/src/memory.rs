@@ -45,7 +45,7 @@ const MAX_ROOM_POLL_COUNT: usize = 20;
 /// shrinking and growing with every snapshot buffer.
 const PEAK_DECAY_TIME: Duration = Duration::from_secs(60);
 
-/// The sum of `Store::get_evictable_bytes` over the workers of this process.
+/// The sum of `StoreUsage::evictable_bytes` over the workers of this process.
 static TOTAL_EVICTABLE_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// The memory that [`make_room`] waits for. It counts as unevictable.

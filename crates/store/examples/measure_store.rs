@@ -56,7 +56,7 @@ impl Driver {
         let config = StoreConfig::new(SHARD_COUNT, Position(0), MEMORY_LIMIT_BYTES);
         let mut store =
             SimulatedDisk::default().open_store(config, Arc::new(NativeFormat::default())).unwrap();
-        store.set_spare_slot_fraction(0.02);
+        store.update_policy(|policy| policy.spare_slot_fraction = 0.02);
         store.add_shards([ShardId(0)]);
         store.finish_loading(ShardId(0), Position(0));
         let mix = RecordMix {

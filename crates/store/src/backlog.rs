@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 
 use surgepage_format::Position;
 
+use crate::StorePolicy;
 use crate::catalog::{ActivePage, Catalog, Ordinal, PageTable, QueueState, Urgency};
 use crate::position_queue::PositionQueue;
 use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
@@ -18,15 +19,15 @@ use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
 const MAX_URGENCY: Urgency = 8;
 
 pub(crate) struct Backlog {
-    pub chain_limit_nanos: Option<u32>,
+    chain_limit_nanos: Option<u32>,
     pub queued_pages: PositionQueue,
     /// An entry of these two is stale unless its page is [`QueueState::Blocked`].
     blocked_pages: PositionQueue,
     retried_pages: PositionQueue,
     /// Whether a shard has stopped loading since `blocked_pages` was last retried.
     pub needs_retry: bool,
-    /// See [`crate::Store::prioritize_deferred_records`].
-    pub has_retry_priority: bool,
+    /// See [`StorePolicy::prioritizes_deferred_records`].
+    has_retry_priority: bool,
     /// Whether the last page that oldest-first replay took was a blocked one.
     was_last_page_retried: bool,
     /// One queue for each urgency from 1. An entry is stale unless its page has that urgency.
@@ -48,6 +49,12 @@ impl Backlog {
             urgent_pages: Default::default(),
             filling_pages: VecDeque::new(),
         }
+    }
+
+    pub fn apply_policy(&mut self, policy: &StorePolicy) {
+        self.chain_limit_nanos =
+            policy.chain_limit.map(|cost| cost.as_nanos().clamp(1, 1 << 30) as u32);
+        self.has_retry_priority = policy.prioritizes_deferred_records;
     }
 
     /// Returns the cost of the records between two versions.

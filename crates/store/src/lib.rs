@@ -18,12 +18,15 @@
 
 mod absent_ranges;
 mod backlog;
+mod builder;
 mod catalog;
 mod checksum;
 mod config;
+mod damage;
 mod error;
 mod expiry_queue;
 mod ingest;
+mod invariants;
 mod location;
 mod maintenance;
 mod memory;
@@ -31,6 +34,7 @@ mod migration;
 mod open_checks;
 mod ordinal;
 mod pages;
+mod policy;
 mod position_queue;
 mod prefetch;
 mod read;
@@ -51,6 +55,7 @@ mod unreadable_sectors;
 pub use catalog::ShardState;
 pub use config::{StoreConfig, StoreOwner};
 pub use error::{IngestError, InstallError, OpenError, ReadError};
+pub use policy::StorePolicy;
 pub use read::{ReadKind, ReadReply, ReadRequest, WaitCause};
 pub use status::{StoreCounters, StorePositions, StoreUsage};
 pub use storage::{

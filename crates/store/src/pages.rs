@@ -1,7 +1,7 @@
 //! The pages of a store, with the operations that keep memory, the journal and the queues in step.
 //! Ingest, reads, replay and maintenance share this state and nothing else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use surgepage_format::{Page, PageId, Position, RecordFormat, RedoError};
@@ -12,15 +12,14 @@ use crate::backlog::Backlog;
 use crate::catalog::{
     Catalog, Ordinal, PageChange, ShardStripe, StripeDirectory, Update, Version, get_first_page,
 };
+use crate::damage::DamagedPages;
 use crate::expiry_queue::ExpiryQueue;
 use crate::location::Content;
 use crate::memory::{Admission, PageCache};
 use crate::prefetch::prefetch_bytes;
 use crate::record::{get_first_position, split_records, sum_cost_nanos};
-use crate::storage::{ImageLifetime, RunLifetime, Storage};
-use crate::{ShardState, StoreCounters};
-
-const MAX_DAMAGED_PAGE_COUNT: usize = 4096;
+use crate::storage::{ImageLifetime, Manifest, RunLifetime, Storage};
+use crate::{ShardState, StoreCounters, StorePolicy};
 
 /// Which of a buffer's earlier runs a flush writes again, so that a read needs fewer runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,7 +36,7 @@ pub(crate) struct Pages {
     /// No read may be older. At most `received`.
     pub horizon: Position,
     /// How many accepted reads of each position have yet to start. They keep it retained.
-    pub awaited_positions: BTreeMap<Position, usize>,
+    awaited_positions: BTreeMap<Position, usize>,
     pub catalog: Catalog,
     pub directory: StripeDirectory,
     pub absent_ranges: AbsentRanges,
@@ -50,14 +49,64 @@ pub(crate) struct Pages {
     pub retained_truncation_bytes: usize,
     /// The next stripe of each shard whose pages have yet to follow a change of its state.
     pub shard_sweeps: BTreeMap<ShardId, ShardStripe>,
-    pub damaged_pages: BTreeSet<PageId>,
-    /// See [`crate::Store::set_repairing_pages`].
-    pub repairing_pages: BTreeSet<PageId>,
-    pub last_polled_damage: PageId,
+    pub damage: DamagedPages,
+    policy: StorePolicy,
     pub counters: StoreCounters,
 }
 
 impl Pages {
+    /// Creates the pages as of `manifest`, with an empty directory and empty queues.
+    pub fn new(
+        manifest: &Manifest,
+        format: Arc<dyn RecordFormat>,
+        catalog: Catalog,
+        storage: Storage,
+        policy: StorePolicy,
+    ) -> Self {
+        Self {
+            format,
+            received: manifest.received,
+            horizon: manifest.horizon,
+            awaited_positions: BTreeMap::new(),
+            catalog,
+            directory: StripeDirectory::new(manifest.shard_count),
+            absent_ranges: AbsentRanges::default(),
+            cache: PageCache::default(),
+            storage,
+            backlog: Backlog::new(),
+            expiry_queue: ExpiryQueue::default(),
+            retained_truncation_bytes: 0,
+            shard_sweeps: BTreeMap::new(),
+            damage: DamagedPages::default(),
+            policy,
+            counters: StoreCounters::default(),
+        }
+    }
+
+    #[inline]
+    pub fn get_policy(&self) -> &StorePolicy {
+        &self.policy
+    }
+
+    pub fn set_policy(&mut self, policy: StorePolicy) {
+        self.backlog.apply_policy(&policy);
+        self.storage.images.slots.set_spare_fraction(policy.spare_slot_fraction);
+        self.policy = policy;
+    }
+
+    /// Keeps `position` retained for a read that has yet to start.
+    pub fn retain_position(&mut self, position: Position) {
+        *self.awaited_positions.entry(position).or_default() += 1;
+    }
+
+    /// Ends one [`Self::retain_position`].
+    pub fn release_position(&mut self, position: Position) {
+        let count = self.awaited_positions.remove(&position).expect("the position is retained");
+        if count > 1 {
+            self.awaited_positions.insert(position, count - 1);
+        }
+    }
+
     /// Journals `update` and applies it.
     #[inline]
     pub fn update_catalog(&mut self, update: Update) {
@@ -224,13 +273,6 @@ impl Pages {
         for page in ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal)) {
             page.prefetch_history();
             prefetch_bytes(self.catalog.get_buffered_records(page));
-        }
-    }
-
-    pub fn report_damaged_page(&mut self, page_id: PageId) {
-        // A page that does not fit is reported again by its next read or scrub.
-        if self.damaged_pages.len() < MAX_DAMAGED_PAGE_COUNT {
-            self.damaged_pages.insert(page_id);
         }
     }
 

@@ -3,20 +3,16 @@
 //! The work is proportional to the catalog's size. Older pending records stay on disk, where each
 //! page's are side by side.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use surgepage_format::{PAGE_SIZE, Position, RecordFormat};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
-use crate::backlog::Backlog;
-use crate::catalog::{
-    Catalog, Ordinal, PageChange, QueueState, ShardState, StripeDirectory, SweepPoint, Update,
-};
+use crate::catalog::{Catalog, Ordinal, PageChange, QueueState, ShardState, SweepPoint, Update};
 use crate::checksum::verify_content_checksum;
 use crate::location::Run;
 use crate::maintenance::StagedHistories;
-use crate::memory::PageCache;
 use crate::migration::migrate_store;
 use crate::open_checks::{check_length, check_shard_count, read_bytes};
 use crate::ordinal::list_masked_ordinals;
@@ -28,7 +24,7 @@ use crate::storage::{
     MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, decode_stripe,
     get_slot_offset, read_journal,
 };
-use crate::{OpenError, StoreConfig, StoreCounters};
+use crate::{OpenError, StoreConfig, StorePolicy};
 
 /// A smaller store would waste a large share of its last huge pages.
 const MIN_JOURNAL_BYTES_FOR_HUGE_PAGES: u64 = 128 << 20;
@@ -70,25 +66,7 @@ pub(crate) fn recover_pages(
 ) -> Result<(Pages, SweepMarks), OpenError> {
     check_last_writes(manifest, disk)?;
     let (catalog, storage, marks) = recover_catalog(manifest, config, None, disk)?;
-    let mut pages = Pages {
-        format,
-        received: manifest.received,
-        horizon: manifest.horizon,
-        awaited_positions: Default::default(),
-        catalog,
-        directory: StripeDirectory::new(manifest.shard_count),
-        absent_ranges: Default::default(),
-        cache: PageCache::default(),
-        storage,
-        backlog: Backlog::new(),
-        expiry_queue: Default::default(),
-        retained_truncation_bytes: 0,
-        shard_sweeps: Default::default(),
-        damaged_pages: BTreeSet::new(),
-        repairing_pages: BTreeSet::new(),
-        last_polled_damage: Default::default(),
-        counters: StoreCounters::default(),
-    };
+    let mut pages = Pages::new(manifest, format, catalog, storage, StorePolicy::new(config));
     let run_bytes = index_pages(&mut pages, manifest)?;
     for shard in (0..manifest.shard_count).map(ShardId) {
         if pages.catalog.get_shard_state(shard) == ShardState::Absent {

@@ -56,7 +56,7 @@ pub struct StoreCounters {
 }
 
 /// The current resource use of a store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct StoreUsage {
     /// The pages that exist at the received position.
     pub stored_page_count: u64,
@@ -77,6 +77,16 @@ pub struct StoreUsage {
     pub record_memory_bytes: u64,
     /// The `record_memory_bytes` at which ingest pauses. Eviction starts at 65% of it. Never 0.
     pub max_record_memory_bytes: u64,
+    /// The memory of pending records and the page cache.
+    pub evictable_bytes: u64,
+    /// The memory of the records that running reads have gathered.
+    pub gathered_read_bytes: u64,
+    /// The bytes of the writes that have not completed.
+    pub unfinished_write_bytes: u64,
+    /// `unfinished_write_bytes` as a fraction of the value at which ingest pauses.
+    pub write_buffer_usage: f64,
+    /// A bound on the records that journal compaction writes before it frees their space.
+    pub compaction_bytes: u64,
     /// The part of the journal that a restart reads.
     pub journal_bytes: u64,
     /// The earlier part, which compaction has replaced.

@@ -28,7 +28,7 @@ use crate::unreadable_sectors::check_sectors;
 use crate::{
     BLOCK_BYTES, BlockingIo, IngestError, InstallError, IoBuffer, IoKind, IoRequest, IoTag,
     OpenError, ReadError, ReadReply, ReadRequest, ShardState, StoreConfig, StoreCounters,
-    StoreFile, StorePositions, StoreUsage, readability, transfer,
+    StoreFile, StorePolicy, StorePositions, StoreUsage, invariants, readability, transfer,
 };
 
 /// The pages of one worker's shards at every retained position. See the crate's documentation.
@@ -131,6 +131,11 @@ impl Store {
             horizon: self.pages.horizon,
             ..committed
         };
+        let is_monotonic = manifest.received >= committed.received
+            && manifest.applied >= committed.applied
+            && manifest.horizon >= committed.horizon;
+        assert!(is_monotonic, "a commit moves a position backwards");
+        assert!(manifest.applied <= manifest.received, "a commit applies unreceived records");
         self.committer.start_commit(
             manifest,
             &mut self.pages.storage,
@@ -165,9 +170,16 @@ impl Store {
         self.pages.storage.find_free_range(file, offset)
     }
 
-    /// Changes [`StoreConfig::spare_slot_fraction`], for example to 0 when the disk is nearly full.
-    pub fn set_spare_slot_fraction(&mut self, spare_slot_fraction: f64) {
-        self.pages.storage.images.slots.set_spare_fraction(spare_slot_fraction);
+    /// Lets `update` change the store's policy.
+    pub fn update_policy(&mut self, update: impl FnOnce(&mut StorePolicy)) {
+        let mut policy = *self.pages.get_policy();
+        update(&mut policy);
+        self.pages.set_policy(policy);
+    }
+
+    /// Panics if the store's state contradicts itself. It visits every page, so it is for tests.
+    pub fn assert_invariants(&self) {
+        invariants::assert_invariants(&self.pages, &self.replay);
     }
 }
 
@@ -186,16 +198,6 @@ impl Store {
     pub fn has_page(&self, page_id: PageId) -> bool {
         let ordinal = self.pages.directory.find_page(page_id);
         ordinal.is_some_and(|ordinal| self.pages.catalog.table.has_history(ordinal))
-    }
-
-    /// Returns the bytes of the writes that have not completed.
-    pub fn get_unfinished_write_bytes(&self) -> u64 {
-        self.pages.storage.io.unfinished_write_bytes as u64
-    }
-
-    /// Returns the unfinished writes as a fraction of those at which [`Self::can_ingest`] fails.
-    pub fn get_write_buffer_usage(&self) -> f64 {
-        self.pages.storage.io.unfinished_write_bytes as f64 / MAX_UNFINISHED_WRITE_BYTES as f64
     }
 
     /// Indexes `frame`, which must start at the received position and cover [`Self::list_shards`].
@@ -259,11 +261,6 @@ impl Store {
         readability::check_readable(&self.pages, shard, position)
     }
 
-    /// Returns the memory of the records that running reads have gathered.
-    pub fn sum_gathered_read_bytes(&self) -> usize {
-        self.reads.record_bytes
-    }
-
     /// Returns the position just before the version from which the page is read at `position`, if
     /// that position is retained.
     pub fn find_previous_interval_end(
@@ -276,32 +273,22 @@ impl Store {
 
     /// Takes a page whose stored data is damaged or unreadable. [`Self::install_page`] repairs it.
     pub fn poll_damaged_page(&mut self) -> Option<PageId> {
-        // Pages take turns, since one that cannot be repaired is reported again and again.
-        let (pages, last_page) = (&mut self.pages.damaged_pages, self.pages.last_polled_damage);
-        let page_id = *pages.iter().find(|page_id| **page_id > last_page).or(pages.first())?;
-        self.pages.last_polled_damage = page_id;
-        pages.take(&page_id)
+        self.pages.damage.poll_page()
     }
 
     /// Keeps replay from replacing records of `page_ids` with a damage marker, which would outdate
     /// their repair. That stops the applied position, so the next call must follow soon.
     pub fn set_repairing_pages(&mut self, page_ids: BTreeSet<PageId>) {
-        self.pages.repairing_pages = page_ids;
+        self.pages.damage.repairing_pages = page_ids;
     }
 }
 
 /// Replay.
 impl Store {
-    /// Sets the cost from which a chain is urgent. It is also the distance between a page's
-    /// versions. With `None`, only a read makes a chain urgent.
-    pub fn set_chain_limit(&mut self, max_cost: Option<Duration>) {
-        self.pages.backlog.chain_limit_nanos =
-            max_cost.map(|cost| cost.as_nanos().clamp(1, 1 << 30) as u32);
-    }
-
     /// Does one step on a chain above the limit. Returns whether there was work.
     pub fn run_urgent_step(&mut self) -> bool {
-        self.maintenance.allows_unbudgeted_replay && self.replay.run_urgent_step(&mut self.pages)
+        self.pages.get_policy().allows_unbudgeted_replay
+            && self.replay.run_urgent_step(&mut self.pages)
     }
 
     /// Returns whether a chain above the limit waits for replay or is being replayed.
@@ -362,29 +349,6 @@ impl Store {
         self.maintenance.compactor.request_cycle(&self.pages);
     }
 
-    /// Returns a bound on the records that journal compaction writes before it frees their space.
-    pub fn estimate_compaction_bytes(&self) -> u64 {
-        let journal = &self.pages.storage.journal;
-        let journal_bytes = journal.get_end_address() - journal.start.address;
-        journal_bytes.min(self.pages.catalog.buffers.get_used_bytes() as u64)
-    }
-
-    /// Sets whether eviction and urgent replay run, which is the default. Reads replay regardless.
-    pub fn allow_unbudgeted_replay(&mut self, is_allowed: bool) {
-        self.maintenance.allows_unbudgeted_replay = is_allowed;
-    }
-
-    /// Sets whether journal compaction runs, which is the default.
-    pub fn allow_compaction(&mut self, allows_compaction: bool) {
-        self.maintenance.allows_compaction = allows_compaction;
-    }
-
-    /// Sets whether pending records may leave memory without being replayed, which is the default.
-    /// Each spill costs the reads of its page one more disk read, beside that of the image.
-    pub fn allow_spilling(&mut self, allows_spilling: bool) {
-        self.maintenance.evictor.allows_spilling = allows_spilling;
-    }
-
     /// Returns the fraction of the memory limit that the catalog makes unavailable to new records.
     ///
     /// New pages reuse what remains of the stripes that a truncation has emptied. So that counts only
@@ -396,16 +360,6 @@ impl Store {
     /// Returns the memory that remains for new pages.
     pub fn compute_memory_headroom(&self) -> MemoryHeadroom {
         self.maintenance.memory_limit.compute_headroom(&self.pages)
-    }
-
-    /// Returns the memory of pending records and the page cache.
-    pub fn get_evictable_bytes(&self) -> u64 {
-        (self.pages.catalog.arena.get_resident_count() * SLAB_BYTES) as u64
-    }
-
-    /// Caps [`Self::get_evictable_bytes`], for a caller that measures the rest of the process.
-    pub fn set_max_evictable_bytes(&mut self, max_bytes: u64) {
-        self.maintenance.memory_limit.max_arena_bytes = max_bytes;
     }
 
     /// Faults in one huge page ahead of its use, until the store has as much memory as pages or
@@ -504,12 +458,6 @@ impl Store {
         self.replay.has_deferred_records(&self.pages)
     }
 
-    /// Sets whether those records get every second turn of oldest-first replay, so that a constant
-    /// overload cannot starve them.
-    pub fn prioritize_deferred_records(&mut self, has_priority: bool) {
-        self.pages.backlog.has_retry_priority = has_priority;
-    }
-
     /// Makes a shard readable. Every page's history must be installed back to `complete_from`, or
     /// else to the horizon, and [`Self::has_deferred_records`] must be false.
     pub fn finish_loading(&mut self, shard: ShardId, complete_from: Position) {
@@ -556,7 +504,8 @@ impl Store {
     /// Returns the store's resource use.
     pub fn get_usage(&self) -> StoreUsage {
         let Catalog { totals, table, buffers, arena, .. } = &self.pages.catalog;
-        let Storage { images, runs, journal, .. } = &self.pages.storage;
+        let Storage { images, runs, journal, io } = &self.pages.storage;
+        let journal_bytes = journal.get_end_address() - journal.start.address;
         StoreUsage {
             stored_page_count: totals.present_count,
             active_page_count: table.get_active_count() as u64,
@@ -567,7 +516,13 @@ impl Store {
             pending_cost_nanos: totals.pending_cost_nanos,
             record_memory_bytes: buffers.get_used_bytes() as u64,
             max_record_memory_bytes: arena.get_limit_bytes() as u64,
-            journal_bytes: journal.get_end_address() - journal.start.address,
+            evictable_bytes: (arena.get_resident_count() * SLAB_BYTES) as u64,
+            gathered_read_bytes: self.reads.record_bytes as u64,
+            unfinished_write_bytes: io.unfinished_write_bytes as u64,
+            write_buffer_usage: io.unfinished_write_bytes as f64
+                / MAX_UNFINISHED_WRITE_BYTES as f64,
+            journal_bytes,
+            compaction_bytes: journal_bytes.min(buffers.get_used_bytes() as u64),
             compacted_journal_bytes: journal.start.address,
             disk_bytes: images.slots.get_slot_count() * PAGE_SIZE as u64
                 + runs.space.get_file_bytes()

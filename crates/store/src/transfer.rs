@@ -167,7 +167,7 @@ pub(crate) fn prepend_interval(
     let previous_end = get_previous_end(pages, interval);
     if previous_end.is_none() {
         // Reads during a repair have reported the damage again, which must not repeat it.
-        pages.damaged_pages.remove(&page_id);
+        pages.damage.remove_page(page_id);
     }
     Ok(previous_end)
 }

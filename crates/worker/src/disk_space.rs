@@ -42,7 +42,7 @@ impl DiskBudget {
         let DiskSpace { free_bytes, total_bytes } = space;
         let margin_bytes = (RESERVE_BYTES * worker_count).min(total_bytes / 8).max(1);
         let missing_reserve_bytes = if has_reserve { 0 } else { margin_bytes };
-        let unfinished_bytes = store.get_unfinished_write_bytes();
+        let unfinished_bytes = store.get_usage().unfinished_write_bytes;
         // Half of the margin remains for the commit that frees the truncated pages.
         let truncation_reserve_bytes = (free_bytes + margin_bytes / 2)
             .saturating_sub(missing_reserve_bytes + unfinished_bytes);
@@ -70,9 +70,11 @@ impl DiskBudget {
     /// Journal compaction first writes the buffered records a second time. If that filled the disk,
     /// no commit could free space again, so it then waits until replay and expiry have removed them.
     fn limit_background_writes(&self, store: &mut Store) {
-        store.allow_unbudgeted_replay(!self.is_replay_stopped);
-        let has_room = store.estimate_compaction_bytes() <= self.max_compaction_bytes;
-        store.allow_compaction(has_room || !self.is_exhausted());
+        let has_room = store.get_usage().compaction_bytes <= self.max_compaction_bytes;
+        store.update_policy(|policy| {
+            policy.allows_unbudgeted_replay = !self.is_replay_stopped;
+            policy.allows_compaction = has_room || !self.is_exhausted();
+        });
         if has_room && self.is_scarce() && !self.is_replay_stopped {
             store.shorten_journal();
         }

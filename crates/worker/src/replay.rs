@@ -155,10 +155,12 @@ impl ReplayDriver {
         let (controller, backlog) =
             (&mut self.controller, state.store.sample_backlog(BACKLOG_POINT_COUNT));
         let plan = controller.update_plan(now - self.start, &sample, &backlog);
-        state.store.set_spare_slot_fraction(controller.compute_spare_slot_fraction(&sample));
         let is_replay_stopped = state.disk_space.budget.is_replay_stopped;
-        state.store.set_chain_limit(plan.chain_limit.filter(|_| !is_replay_stopped));
-        state.store.allow_spilling(plan.allows_spilling);
+        state.store.update_policy(|policy| {
+            policy.spare_slot_fraction = controller.compute_spare_slot_fraction(&sample);
+            policy.chain_limit = plan.chain_limit.filter(|_| !is_replay_stopped);
+            policy.allows_spilling = plan.allows_spilling;
+        });
         host.set_target_queue_delay(plan.disk_queue_delay);
         reads.set_load(self.controller.compute_load(&sample));
         self.hot_page_tracker.add_counts(now, state.store.take_urgent_replays());
@@ -216,7 +218,7 @@ impl ReplayDriver {
             record_memory_usage: usage.record_memory_bytes as f64
                 / usage.max_record_memory_bytes as f64,
             disk_usage: if io.has_refused_writes() { 1.0 } else { state.disk_space.budget.usage },
-            write_buffer_usage: state.store.get_write_buffer_usage(),
+            write_buffer_usage: usage.write_buffer_usage,
             overdue_replay_time: state.store.sum_overdue_replay_time(),
             ..self.sample
         };

@@ -34,6 +34,7 @@ impl WorkerChecker {
 
     /// Checks the newly opened `store` of a worker whose disk has lost nothing.
     pub fn check_restart(&self, store: &Store) {
+        store.assert_invariants();
         let positions = store.get_positions();
         let is_current =
             positions.received >= self.checkpointed && positions.applied >= self.applied;
@@ -102,6 +103,7 @@ impl WorkerChecker {
         previous_received: Option<Position>,
         Environment { world, pages, .. }: &mut Environment,
     ) {
+        store.assert_invariants();
         let positions = store.get_positions();
         self.checkpointed = self.checkpointed.max(positions.checkpointed);
         self.applied = self.applied.max(positions.applied);

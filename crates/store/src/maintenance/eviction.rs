@@ -26,8 +26,6 @@ const EXAMINED_PAGES_PER_STEP: u32 = 4 * STRIPE_PAGES;
 const EVICTED_BYTES_PER_STEP: usize = 128 << 10;
 
 pub(crate) struct Evictor {
-    /// Without it, only replay evicts the records of a ready shard.
-    pub allows_spilling: bool,
     next_ordinal: Ordinal,
     /// The pages that the sweep has passed since the buffers last changed in size.
     skipped_count: u32,
@@ -36,7 +34,7 @@ pub(crate) struct Evictor {
 
 impl Evictor {
     pub fn new() -> Self {
-        Self { allows_spilling: true, next_ordinal: 0, skipped_count: 0, previous_used_bytes: 0 }
+        Self { next_ordinal: 0, skipped_count: 0, previous_used_bytes: 0 }
     }
 
     /// Returns whether there was work.
@@ -96,7 +94,9 @@ impl Evictor {
         } else {
             PAGE_SIZE
         };
-        (!self.allows_spilling || runs.len() >= MAX_SPILLED_RUNS || pending_bytes >= min_bytes)
+        (!pages.get_policy().allows_spilling
+            || runs.len() >= MAX_SPILLED_RUNS
+            || pending_bytes >= min_bytes)
             && pages.can_replay(page.ordinal)
     }
 }

@@ -26,13 +26,11 @@ const SLABS_PER_SLACK_SLAB: usize = 64;
 
 pub(crate) struct MemoryLimit {
     pub total_bytes: u64,
-    /// The caller's cap on the arena.
-    pub max_arena_bytes: u64,
 }
 
 impl MemoryLimit {
     pub fn new(total_bytes: u64) -> Self {
-        Self { total_bytes, max_arena_bytes: u64::MAX }
+        Self { total_bytes }
     }
 
     /// Returns the memory outside the arena.
@@ -79,8 +77,8 @@ impl MemoryLimit {
     /// Sets how many slabs may be in use. Returns how many may be resident.
     pub fn update_arena_limit(&self, pages: &mut Pages) -> usize {
         let available_bytes = self.total_bytes.saturating_sub(self.get_pinned_bytes(pages));
-        let slab_count =
-            MIN_SLAB_COUNT.max(available_bytes.min(self.max_arena_bytes) as usize / SLAB_BYTES);
+        let max_bytes = pages.get_policy().max_evictable_bytes;
+        let slab_count = MIN_SLAB_COUNT.max(available_bytes.min(max_bytes) as usize / SLAB_BYTES);
         pages.catalog.arena.max_used_count = slab_count - slab_count / SLABS_PER_SLACK_SLAB;
         slab_count
     }

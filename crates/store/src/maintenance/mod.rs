@@ -28,12 +28,8 @@ const EXPIRED_PAGES_PER_STEP: usize = 128;
 
 pub(crate) struct Maintenance {
     pub memory_limit: MemoryLimit,
-    pub evictor: Evictor,
+    evictor: Evictor,
     pub compactor: JournalCompactor,
-    /// See [`crate::Store::allow_compaction`].
-    pub allows_compaction: bool,
-    /// See [`crate::Store::allow_unbudgeted_replay`].
-    pub allows_unbudgeted_replay: bool,
     size_expiry: SizeExpiry,
     truncation_sweep: Option<TruncationSweep>,
     /// A range drop, and its next file.
@@ -46,8 +42,6 @@ impl Maintenance {
             memory_limit,
             evictor: Evictor::new(),
             compactor,
-            allows_compaction: true,
-            allows_unbudgeted_replay: true,
             size_expiry: SizeExpiry::default(),
             truncation_sweep: None,
             range_drop_progress: None,
@@ -60,10 +54,11 @@ impl Maintenance {
         if !pages.storage.io.has_room_for_writes() {
             return has_worked;
         }
+        let policy = *pages.get_policy();
         // A staged history must not fall behind its page.
-        let may_compact = self.allows_compaction || !pages.catalog.staged_positions.is_empty();
+        let may_compact = policy.allows_compaction || !pages.catalog.staged_positions.is_empty();
         has_worked
-            | (self.allows_unbudgeted_replay && self.evictor.run_step(pages, replay))
+            | (policy.allows_unbudgeted_replay && self.evictor.run_step(pages, replay))
             | truncation_sweep::run_step(&mut self.truncation_sweep, pages, &self.memory_limit)
             | self.continue_range_drop(pages)
             | shard_sweep::run_step(pages)

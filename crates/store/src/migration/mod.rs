@@ -15,24 +15,19 @@ use self::format::{
     Address, CheckpointHeader, HISTORY_START, PageState, SegmentTable, Stamp, Stripe,
 };
 use self::reader::{Entry, JournalReader, OldRecord};
-use crate::catalog::{Catalog, Ordinal, PageChange, SizeChange, Update, Version, list_ordinals};
+use crate::builder::StoreBuilder;
+use crate::catalog::{Ordinal, SizeChange, Version, list_ordinals};
 use crate::location::Content;
-use crate::maintenance::write_stripe_snapshot;
 use crate::open_checks::{check_length, check_shard_count, read_bytes};
 use crate::record::Record;
-use crate::storage::{
-    BlockingIo, Committer, IoPurpose, MANIFEST_FILE_BYTES, Manifest, RunLifetime, Storage,
-    StoreFile, decode_envelope, get_slot_offset,
-};
+use crate::storage::{BlockingIo, MANIFEST_FILE_BYTES, Manifest, StoreFile, decode_envelope};
 use crate::{OpenError, StoreConfig};
 
 struct Migration<'a> {
     old_manifest: format::Manifest,
     format: &'a dyn RecordFormat,
     reader: JournalReader<'a>,
-    catalog: Catalog,
-    storage: Storage,
-    committer: Committer,
+    builder: StoreBuilder,
 }
 
 /// Migrates the store whose newest manifest has `fields`, and returns its new manifest.
@@ -58,18 +53,16 @@ pub(crate) fn migrate_store(
         old_manifest,
         format,
         reader: JournalReader::new(disk, header.segment_tables, segment_bytes),
-        catalog: Catalog::new(shard_count, config.memory_limit_bytes, old_checkpoint_bytes)?,
-        storage: Storage::new(&first_manifest, 0.0),
-        committer: Committer::new(first_manifest),
+        builder: StoreBuilder::new(first_manifest, config, old_checkpoint_bytes)?,
     };
     for (shard, state) in (0..).map(ShardId).zip(header.shard_states) {
-        migration.update_catalog(Update::SetShardState { shard, state });
+        migration.builder.set_shard_state(shard, state);
     }
     for (file, (sizes, shrink_positions)) in header.file_sizes {
         for (position, block_count) in sizes {
             let change =
                 SizeChange { block_count, is_shrinking: shrink_positions.contains(&position) };
-            migration.update_catalog(Update::SetFileSize { file: file.0, position, change });
+            migration.builder.set_file_size(file, position, change);
         }
     }
     migration.apply_journal(&mut stripes)?;
@@ -77,19 +70,10 @@ pub(crate) fn migrate_store(
         ChainQueue::new(list_chains(&stripes, horizon), config.memory_limit_bytes as usize / 2);
     for (stripe_index, stripe) in (0..).zip(stripes) {
         migration.convert_stripe(stripe_index, stripe, &mut chains)?;
-        migration.run_requests()?;
     }
-    let Migration { reader, storage, committer, .. } = &mut migration;
-    check_length(
-        reader.disk,
-        StoreFile::Images,
-        get_slot_offset(storage.images.slots.find_used_end()),
-    )?;
     let manifest =
         Manifest { received, applied, horizon, is_origin_unrecorded: true, ..first_manifest };
-    committer.start_commit(manifest, storage, &mut Default::default());
-    migration.run_requests()?;
-    Ok(migration.committer.committed)
+    migration.builder.commit_store(manifest, migration.reader.disk)
 }
 
 fn read_checkpoint(
@@ -124,29 +108,6 @@ fn read_checkpoint(
 }
 
 impl Migration<'_> {
-    fn update_catalog(&mut self, update: Update) {
-        self.storage.journal.append_update(&update, &mut self.storage.io);
-        self.catalog.apply_update(update);
-    }
-
-    fn run_requests(&mut self) -> std::io::Result<()> {
-        let io = &mut self.storage.io;
-        while let Some(mut request) = io.pop_request() {
-            self.reader.disk.run_operation(
-                request.kind,
-                request.file,
-                request.offset,
-                &mut request.buffer,
-            )?;
-            io.finish_request(request.tag, request.buffer);
-            if let IoPurpose::Commit = request.tag.purpose {
-                self.committer.complete_request(io);
-            }
-            self.committer.advance_commit(io);
-        }
-        Ok(())
-    }
-
     /// Applies the old journal's entries after the checkpoint's start.
     fn apply_journal(&mut self, stripes: &mut Vec<Stripe>) -> Result<(), OpenError> {
         let mut address = self.old_manifest.replay_start;
@@ -208,19 +169,15 @@ impl Migration<'_> {
                 page.older_versions.insert(0, version);
             }
             format::Update::SetShardState { shard, state } => {
-                self.update_catalog(Update::SetShardState { shard, state })
+                self.builder.set_shard_state(shard, state)
             }
             format::Update::SetFileSize { file, position, block_count } => {
-                let is_shrinking = block_count < self.catalog.file_sizes.get_size(file, position);
+                let is_shrinking = block_count < self.builder.get_file_size(file, position);
                 let change = SizeChange { block_count, is_shrinking };
-                self.update_catalog(Update::SetFileSize { file: file.0, position, change });
+                self.builder.set_file_size(file, position, change);
             }
             format::Update::RaiseFileSize { file, start, end, block_count } => {
-                while let Some(updates) =
-                    self.catalog.file_sizes.plan_raise(file, start..end, block_count)
-                {
-                    updates.for_each(|update| self.update_catalog(update));
-                }
+                self.builder.raise_file_size(file, start..end, block_count)
             }
         }
     }
@@ -235,22 +192,14 @@ impl Migration<'_> {
             PageState::Settled(content) => Content::from(*content),
             PageState::Active(_) => Content::ABSENT,
         });
-        self.catalog.reset_stripe(stripe_index, PageId::from_bytes(&stripe.first_page), &contents);
-        contents.iter().for_each(|content| self.claim_image(*content));
+        let first_page = PageId::from_bytes(&stripe.first_page);
+        self.builder.start_stripe(stripe_index, first_page, &contents);
         for (ordinal, state) in list_ordinals(stripe_index).zip(stripe.pages) {
             if let PageState::Active(page) = state {
                 self.convert_page(ordinal, *page, chains)?;
             }
         }
-        write_stripe_snapshot(&self.catalog, &mut self.storage, stripe_index);
-        // Recovery reads the snapshot, so the stripe's state need not stay in memory.
-        self.catalog.reset_stripe(
-            stripe_index,
-            PageId::from_bytes(&stripe.first_page),
-            &Default::default(),
-        );
-        self.catalog.retired = Default::default();
-        Ok(())
+        Ok(self.builder.finish_stripe(stripe_index, first_page, self.reader.disk)?)
     }
 
     fn convert_page(
@@ -259,47 +208,20 @@ impl Migration<'_> {
         page: format::ActivePage,
         chains: &mut ChainQueue,
     ) -> Result<(), OpenError> {
-        let latest = page.latest;
-        let (mut newest, mut oldest_pending, mut cost_nanos) =
-            (latest.stamp.position, Position(0), 0);
-        let intervals = list_intervals(ordinal, &page, self.old_manifest.horizon);
-        for (index, (base, _, end)) in intervals.enumerate() {
-            let lifetime = end.map_or(RunLifetime::UntilReplay, |_| RunLifetime::UntilHorizon);
+        for (base, _, end) in list_intervals(ordinal, &page, self.old_manifest.horizon) {
             let chain = chains.pop_chain(&mut self.reader)?;
             // A page with an unreadable record is repaired from another copy, as it was before.
             let content = if chain.is_some() { base.content.into() } else { Content::DAMAGED };
-            self.claim_image(base.content.into());
+            self.builder.claim_image(base.content.into());
             let version = Version { position: base.stamp.position, content };
-            let change =
-                PageChange::AddVersion { version, oldest_pending, replaces_latest: index == 0 };
-            self.catalog.apply_update(Update::ChangePage(ordinal, change));
             let chain = chain.unwrap_or_default();
             let needed_records =
                 chain.iter().rev().filter(|record| end.is_none_or(|end| record.position <= end));
             let records = needed_records
                 .map(|record| Record::new(self.format, record.position, &record.payload));
-            let runs = self.storage.write_runs(records, end, lifetime);
-            if let (None, Some(last), Some(first)) = (end, chain.first(), chain.last()) {
-                (oldest_pending, newest) = (first.position, last.position);
-                cost_nanos = runs.iter().map(|run| u64::from(run.cost_nanos)).sum();
-            }
-            for run in runs {
-                self.catalog.apply_update(Update::ChangePage(ordinal, PageChange::RestoreRun(run)));
-            }
+            self.builder.add_interval(ordinal, version, records, end);
         }
-        let change = PageChange::Restore {
-            latest: latest.stamp.position,
-            oldest_pending,
-            newest,
-            cost_nanos,
-        };
-        self.catalog.apply_update(Update::ChangePage(ordinal, change));
         Ok(())
-    }
-
-    /// Keeps the new manifest's image marker out of a slot that the old manifest names.
-    fn claim_image(&mut self, content: Content) {
-        content.get_slot().inspect(|slot| _ = self.storage.images.slots.claim_slot(*slot));
     }
 }
 

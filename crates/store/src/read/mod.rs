@@ -72,9 +72,7 @@ impl Reads {
             Err(error) => reply(read.build_reply(Err(error))),
         }
         // Planning can apply a truncation, which discards the records of unretained positions.
-        if let Some(count @ 2..) = pages.awaited_positions.remove(&position) {
-            pages.awaited_positions.insert(position, count - 1);
-        }
+        pages.release_position(position);
     }
 
     fn plan_read(
@@ -125,7 +123,7 @@ impl Reads {
         }
         if needs_replay || (self.record_bytes > MAX_RECORD_BYTES && plan.needs_records()) {
             read.wait_cause.get_or_insert(WaitCause::Chain);
-            *pages.awaited_positions.entry(position).or_default() += 1;
+            pages.retain_position(position);
             return if needs_replay {
                 replay.add_waiting_read(pages, ordinal, read)
             } else {
@@ -215,7 +213,7 @@ impl Reads {
                 return self.failed_reads.push(read);
             }
             if failure == LoadFailure::ReadError {
-                pages.report_damaged_page(read.request.page_id);
+                pages.damage.report_page(read.request.page_id);
                 return reply(read.build_reply(Err(ReadError::Unreadable)));
             }
             pages.counters.checksum_failures += 1;
@@ -262,7 +260,7 @@ fn send_reply(
         PageData::Unloaded(Content::ABSENT) => Ok(None),
         PageData::Unloaded(Content::REDO_FAILED) => Err(ReadError::RedoFailed),
         PageData::Unloaded(_) => {
-            pages.report_damaged_page(page_id);
+            pages.damage.report_page(page_id);
             Err(ReadError::Damaged)
         }
     };

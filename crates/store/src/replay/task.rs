@@ -119,14 +119,14 @@ impl ReplayTask {
             pages.counters.checksum_failures += u64::from(is_mismatch);
             if !(is_mismatch && mismatch_timer.record_mismatch()) {
                 (self.is_suspended, self.failure_count) = (true, 1);
-                pages.report_damaged_page(pages.catalog.table.get_page_id(ordinal));
+                pages.damage.report_page(pages.catalog.table.get_page_id(ordinal));
                 return false;
             }
             self.state = Reconstruction::from_marker(Content::DAMAGED, self.state.target);
         }
         let page_id = pages.catalog.table.get_page_id(ordinal);
         if matches!(self.state.data, PageData::Unloaded(Content::DAMAGED))
-            && pages.repairing_pages.contains(&page_id)
+            && pages.damage.repairing_pages.contains(&page_id)
         {
             self.is_suspended = true;
             return false;
@@ -157,7 +157,7 @@ impl ReplayTask {
             PageData::Unloaded(content) => *content,
         };
         if content == Content::DAMAGED {
-            pages.report_damaged_page(pages.catalog.table.get_page_id(ordinal));
+            pages.damage.report_page(pages.catalog.table.get_page_id(ordinal));
         }
         let page = pages.catalog.table.get_active(ordinal).expect("the page is being replayed");
         let mut oldest_pending = position + 1;

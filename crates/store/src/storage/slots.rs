@@ -69,6 +69,10 @@ impl SlotAllocator {
         self.free_count
     }
 
+    pub fn is_free(&self, slot: u32) -> bool {
+        self.extents[(slot / EXTENT_SLOTS) as usize] & 1 << (slot % EXTENT_SLOTS) != 0
+    }
+
     /// Returns the slot after the last used one.
     pub fn find_used_end(&self) -> u32 {
         self.extents.iter().rposition(|extent| *extent != u64::MAX).map_or(0, |index| {

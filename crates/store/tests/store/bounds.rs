@@ -67,7 +67,7 @@ fn a_read_of_history_larger_than_memory_needs_one_round_trip() {
 fn history_costs_its_log_and_one_image_for_each_page() {
     const PAGE_COUNT: u32 = 6000;
     let mut harness = create_loaded_harness(13, 16 << 20, PAGE_COUNT);
-    harness.store.set_spare_slot_fraction(0.0);
+    harness.store.update_policy(|policy| policy.spare_slot_fraction = 0.0);
     (0..200).for_each(|_| run_round(&mut harness, PAGE_COUNT, 1000, 4_000_000));
     assert!(harness.store.get_counters().images_written > 4 * u64::from(PAGE_COUNT));
     let max_bytes = 2 * u64::from(PAGE_COUNT) * PAGE_SIZE as u64 + 2 * harness.log.end.0;
@@ -79,7 +79,7 @@ fn history_costs_its_log_and_one_image_for_each_page() {
 fn replay_skewed_records(has_lease: bool) -> (f64, f64) {
     const PAGE_COUNT: u32 = 20_000;
     let mut harness = create_loaded_harness(17, 64 << 20, PAGE_COUNT);
-    harness.store.set_spare_slot_fraction(1.0);
+    harness.store.update_policy(|policy| policy.spare_slot_fraction = 1.0);
     let (start, mut write_count) = (harness.log.end, 0);
     for _ in 0..100 {
         if !has_lease {

@@ -174,6 +174,7 @@ impl Harness {
 
     pub fn commit(&mut self) {
         while self.complete_request() {}
+        self.store.assert_invariants();
         self.store.start_commit();
         while self.complete_request() {}
     }
@@ -228,6 +229,7 @@ impl Harness {
         self.unfinished_requests.clear();
         self.replies.unanswered_count = 0;
         self.store = self.disk.open_store(self.config, Arc::new(TestFormat)).unwrap();
+        self.store.assert_invariants();
         let after = self.store.get_positions();
         assert!(after.received >= before.checkpointed && after.applied >= before.applied);
     }

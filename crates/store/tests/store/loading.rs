@@ -66,7 +66,7 @@ fn prioritized_shard_catches_up_although_other_pages_are_always_due() {
     while harness.store.run_maintenance_step() {}
     let mut blocks = (1000..).step_by(32);
     for has_priority in [false, true] {
-        harness.store.prioritize_deferred_records(has_priority);
+        harness.store.update_policy(|policy| policy.prioritizes_deferred_records = has_priority);
         for _ in 0..100 {
             let pending_count = harness.store.get_usage().pending_page_count as usize;
             for block in blocks.by_ref().take(2000_usize.saturating_sub(pending_count)) {

@@ -37,11 +37,11 @@ fn cache_shrinks_to_the_callers_cap() {
     (0..1000).for_each(|block| harness.append_insert(PageId::new(1, block)));
     harness.apply_everything();
     let [uncapped_bytes, capped_bytes] = [u64::MAX, 1 << 20].map(|max_bytes| {
-        harness.store.set_max_evictable_bytes(max_bytes);
+        harness.store.update_policy(|policy| policy.max_evictable_bytes = max_bytes);
         for page_id in harness.list_page_ids() {
             assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
         }
-        harness.store.get_evictable_bytes()
+        harness.store.get_usage().evictable_bytes
     });
     assert!(uncapped_bytes > 7 << 20 && capped_bytes <= 1 << 20);
 }
@@ -51,7 +51,7 @@ fn concurrent_reads_of_long_chains_gather_bounded_memory() {
     const READ_COUNT: u64 = 240;
     let mut harness = Harness::new(23, 64 << 20);
     let page_id = PageId::new(1, 0);
-    harness.store.set_chain_limit(None);
+    harness.store.update_policy(|policy| policy.chain_limit = None);
     (0..30_000).for_each(|key| harness.log.append_record(page_id, Operation::Delete { key }));
     harness.apply_everything();
     for index in 1..=READ_COUNT {
@@ -60,7 +60,7 @@ fn concurrent_reads_of_long_chains_gather_bounded_memory() {
     }
     let mut peak_bytes = 0;
     while harness.complete_request() || harness.run_read_step() {
-        peak_bytes = peak_bytes.max(harness.store.sum_gathered_read_bytes());
+        peak_bytes = peak_bytes.max(harness.store.get_usage().gathered_read_bytes);
     }
     assert_eq!(harness.replies.checked_count as u64, READ_COUNT);
     assert!((1 << 20..3 << 20).contains(&peak_bytes), "{peak_bytes}");
@@ -70,7 +70,7 @@ fn concurrent_reads_of_long_chains_gather_bounded_memory() {
 fn one_slow_write_does_not_take_memory_past_its_limit() {
     const LIMIT_BYTES: u64 = 4 << 20;
     let mut harness = Harness::new(24, LIMIT_BYTES);
-    harness.store.set_chain_limit(None);
+    harness.store.update_policy(|policy| policy.chain_limit = None);
     (0..60_000).for_each(|index| harness.append_insert(PageId::new(1, index % 1000)));
     harness.ingest_frame(2000);
     let slow_write = harness.store.poll_io().unwrap();
@@ -78,7 +78,7 @@ fn one_slow_write_does_not_take_memory_past_its_limit() {
         assert!(harness.store.can_ingest());
         harness.ingest_frame(500);
         harness.run_until_idle(Position(0));
-        assert!(harness.store.get_evictable_bytes() < LIMIT_BYTES);
+        assert!(harness.store.get_usage().evictable_bytes < LIMIT_BYTES);
     }
     harness.store.complete_io(slow_write.tag, slow_write.buffer, true);
 }
@@ -230,7 +230,7 @@ fn holes_between_record_buffers_pause_ingest_until_they_are_compacted() {
         harness.ingest_frame(usize::MAX);
         while harness.complete_request() {}
     }
-    let byte_count = harness.store.get_evictable_bytes();
+    let byte_count = harness.store.get_usage().evictable_bytes;
     assert!(byte_count <= max_bytes + (1 << 20), "{byte_count} bytes exceed {max_bytes}");
     harness.run_until_idle(Position(0));
     assert!(harness.store.can_ingest());
@@ -240,7 +240,7 @@ fn holes_between_record_buffers_pause_ingest_until_they_are_compacted() {
 fn restart_stays_within_the_limit_if_the_journal_changes_many_pages_twice() {
     const LIMIT_BYTES: u64 = 1 << 20;
     let mut harness = Harness::new(31, LIMIT_BYTES);
-    harness.store.allow_compaction(false);
+    harness.store.update_policy(|policy| policy.allows_compaction = false);
     for first_block in (0..20_000).step_by(1000).cycle().take(40) {
         for block in first_block..first_block + 1000 {
             harness.log.append_record(PageId::new(1, block), Operation::Delete { key: 0 });

@@ -206,12 +206,15 @@ impl RandomRun {
 
     fn start_phase(&mut self) {
         let Harness { store, random, .. } = &mut self.harness;
+        store.assert_invariants();
         let limit_micros = [None, Some(20), Some(250), Some(250), Some(100_000)][random.usize(..5)];
-        store.set_chain_limit(limit_micros.map(Duration::from_micros));
+        store.update_policy(|policy| policy.chain_limit = limit_micros.map(Duration::from_micros));
         let replay_share = random.u32(..400);
         let mut draw_flag = || random.u8(..4) == 0;
-        store.allow_spilling(!draw_flag());
-        store.set_max_evictable_bytes(if draw_flag() { 0 } else { u64::MAX });
+        store.update_policy(|policy| policy.allows_spilling = !draw_flag());
+        store.update_policy(|policy| {
+            policy.max_evictable_bytes = if draw_flag() { 0 } else { u64::MAX }
+        });
         self.phase = Phase {
             replay_share,
             has_large_records: draw_flag(),

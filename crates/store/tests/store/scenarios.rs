@@ -66,7 +66,7 @@ fn replay_ahead_of_eviction_does_not_starve_oldest_first_replay() {
         while run_step(store) {}
         count_reads(store.get_counters()) - earlier_count
     };
-    harness.store.allow_spilling(false);
+    harness.store.update_policy(|policy| policy.allows_spilling = false);
     assert_eq!(count_new_reads(&mut harness.store, Store::run_maintenance_step), 64);
     assert!(count_new_reads(&mut harness.store, |store| store.run_oldest_step(Position::MAX)) > 0);
 }

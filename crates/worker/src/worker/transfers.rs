@@ -88,7 +88,9 @@ impl<H: Host> Worker<H> {
         if state.assignment.loading_count == 0 {
             capacity.admission.reset_deadline();
         }
-        state.store.prioritize_deferred_records(capacity.admission.is_load_overdue());
+        state.store.update_policy(|policy| {
+            policy.prioritizes_deferred_records = capacity.admission.is_load_overdue()
+        });
         capacity.cpu_usage.add_sample(totals.elapsed_time, totals.busy_time);
     }
 }

@@ -161,8 +161,9 @@ impl<H: Host> Worker<H> {
 
     pub(super) fn run_periodic_work(&mut self, now: Instant) {
         let state = &mut self.state;
-        let max_bytes = self.io.host.update_evictable_limit(state.store.get_evictable_bytes(), now);
-        state.store.set_max_evictable_bytes(max_bytes);
+        let max_bytes =
+            self.io.host.update_evictable_limit(state.store.get_usage().evictable_bytes, now);
+        state.store.update_policy(|policy| policy.max_evictable_bytes = max_bytes);
         self.replay.update_sample(state, &self.reads, &self.io);
         self.replay.update_plan(state, &mut self.reads, &mut self.io.host, now);
         state.commits.request_commit_if_due(&mut state.store, now);
