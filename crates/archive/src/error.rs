@@ -38,19 +38,8 @@ pub enum ArchiveError {
     )]
     OtherCluster { owner: Uuid, cluster_id: Uuid },
     /// The archive belongs to a log with the same cluster id and another history.
-    #[error(
-        "the archive belongs to another log, of the replicas at {}; if that log's disks are lost, \
-         run `surgepage restore`; otherwise mount them, or give this cluster its own archive url",
-        owner_addresses.join(", ")
-    )]
-    OtherLog { owner_addresses: Vec<String> },
-    /// The archive belongs to replicas of the same log at other locations.
-    #[error(
-        "the archive belongs to the log replicas at {}; if this cluster is a copy of theirs, give \
-         it its own archive url; if it replaces them, run `surgepage archive claim`",
-        owner_addresses.join(", ")
-    )]
-    OtherReplicas { owner_addresses: Vec<String> },
+    #[error("the archive belongs to another log, of epoch {owner_epoch}")]
+    OtherLog { owner_epoch: u64 },
     /// An intact object was copied from elsewhere.
     #[error("the archive object {object} belongs to another archive, {id}")]
     ForeignObject { object: String, id: Uuid },
@@ -82,7 +71,7 @@ pub enum ArchiveError {
     #[error(
         "the only source of shard {} at position {requested} is a snapshot of 0.1.0 or 0.1.1, which \
          may lack pages; use a position after the upgrade, or set accept_unverified_snapshots = true \
-         in [archive] and check the result as CHANGELOG.md describes",
+         in [archive] and check the result as docs/upgrading.md describes",
         shard.0
     )]
     UnverifiedSnapshot { shard: ShardId, requested: Position },

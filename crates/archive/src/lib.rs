@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `identity` | The ids of the cluster and the archive, and whether it began with an import. |
 //! | `owners/GENERATION` | The log that may write the archive, and its lineage. |
-//! | `replaced-logs/REPLICA` | Where the log of a replica ends that a claim has replaced. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `log/DIRECTORY/END-START-ORIGIN-TIME` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
@@ -66,7 +65,6 @@ pub use lineage_filter::format_origin;
 pub use log_checksums::{BatchChecksum, LogChecksums};
 pub use log_segment::{Batch, SEGMENT_BYTES};
 pub use log_upload::{LogUploader, SegmentBuilder};
-pub use owner::Claimant;
 pub use page_directory::PageDirectory;
 pub use page_window::PageHistory;
 pub use reconstruct::{LogReconstructor, Reconstruction};

@@ -12,10 +12,10 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use surgepage_protocol::control::discovery::{GetLogView, LogView, MovedReplica};
-use surgepage_protocol::control::log::{GetSavedPosition, SetReplicaAddress};
+use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::{ReplicaId, ServiceError};
-use surgepage_transport::{Endpoint, TransportError};
+use surgepage_transport::TransportError;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -30,9 +30,6 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a poll waits for any node.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// How long a replica has to answer at its old address before it counts as gone.
-const OLD_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How many page servers one search for the replicas asks.
 const SEARCHED_SERVER_COUNT: usize = 4;
@@ -116,8 +113,7 @@ impl SharedState {
     /// Asks some page servers, and whichever replica listens at each of `reused_addresses`.
     async fn search_replicas(&self, reused_addresses: Vec<String>) {
         let (replicas, knowledge) = (&self.log_service.replicas, &self.log_service.knowledge);
-        let merge_view =
-            |view: LogView| knowledge.addresses.merge_search_result(&view.moved_replicas);
+        let merge_view = |view: LogView| knowledge.addresses.merge_replicas(&view.moved_replicas);
         let servers = self.router.sample_servers(SEARCHED_SERVER_COUNT);
         let ask_any_node = async |address: String| {
             let address = &address;
@@ -301,85 +297,5 @@ impl Client {
     /// Adopts the newer ones of `replicas`, which another node has listed.
     pub fn merge_moved_replicas(&self, replicas: &[MovedReplica]) {
         self.shared.log_service.knowledge.addresses.merge_replicas(replicas)
-    }
-
-    /// Refuses an operator's `request` while the replica answers at its old address, or if it has
-    /// moved elsewhere since the request was built.
-    pub async fn check_replica_move(
-        &self,
-        request: &SetReplicaAddress,
-    ) -> Result<(), ServiceError> {
-        self.probe_old_address(request).await.map(drop)
-    }
-
-    /// Like [`Self::check_replica_move`]. It also fails, as unavailable, if the old process may only
-    /// be paused or cut off, and has neither peers nor an archive that would fence it.
-    pub async fn check_old_replica_stopped(
-        &self,
-        request: &SetReplicaAddress,
-    ) -> Result<(), ServiceError> {
-        let config = self.get_config();
-        match self.probe_old_address(request).await? {
-            Some(address) if config.no_archive && config.log_replicas.len() == 1 => {
-                Err(ServiceError::unavailable(format!(
-                    "log replica {} is silent at {address}, and nothing can fence the only replica \
-                     under no_archive; make sure that its old process has ended and cannot \
-                     restart, and add --old-replica-is-stopped",
-                    request.replica
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Implements [`Self::check_replica_move`], and returns the old address if that is silent.
-    async fn probe_old_address(
-        &self,
-        request: &SetReplicaAddress,
-    ) -> Result<Option<String>, ServiceError> {
-        let (replica, log_service) = (request.replica, &self.shared.log_service);
-        let index = (log_service.find_replica_index(Endpoint::LogReplica(replica)))
-            .ok_or_else(|| ServiceError::invalid(format!("no log replica has the id {replica}")))?;
-        let target = &log_service.replicas[index].target;
-        let old_address = target.get_address();
-        let is_silent = old_address != request.address
-            && match timeout(OLD_ADDRESS_TIMEOUT, target.connect()).await {
-                Ok(Ok(_)) => {
-                    return Err(ServiceError::invalid(format!(
-                        "log replica {replica} still answers at {old_address}; stop it first"
-                    )));
-                }
-                Ok(Err(ClientError::Connection { is_refused, .. })) => !is_refused,
-                _ => true,
-            };
-        if let Some(versions) = request.versions
-            && let Some(later) = self.list_moved_replicas().into_iter().find(|known| {
-                known.id == replica
-                    && known.version > versions.previous
-                    && known.address != request.address
-            })
-        {
-            return Err(ServiceError::invalid(format!(
-                "log replica {replica} has moved to {} since this request was built",
-                later.address
-            )));
-        }
-        Ok(is_silent.then_some(old_address))
-    }
-
-    /// Applies an operator's `request` on a node, from which the others then learn the address.
-    pub async fn set_replica_address(
-        &self,
-        request: SetReplicaAddress,
-    ) -> Result<(), ServiceError> {
-        self.check_replica_move(&request).await?;
-        let SetReplicaAddress { replica, address, versions } = request;
-        let table = &self.shared.log_service.knowledge.addresses;
-        let versions = versions.unwrap_or_else(|| table.choose_move_versions(replica));
-        tracing::info!(%replica, address, "a log replica's address changed");
-        let result = table.move_replica(replica, address, versions.next).await;
-        result.map_err(|error| {
-            ServiceError::unavailable(format!("cannot store the address: {error}"))
-        })
     }
 }

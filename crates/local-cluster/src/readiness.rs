@@ -13,7 +13,8 @@ pub(crate) fn check_readiness(cluster: &ClusterStatus, node: NodeId) -> Result<(
             let replica = replica.ok_or("it is not in the configuration")?;
             let mut problems = replica.status.iter().flat_map(|status| &status.problems);
             if let Some(problem) = problems.find(|problem| {
-                ["archive_unverified", "archive_diverged"].contains(&&*problem.kind)
+                ["archive_unverified", "archive_diverged", "log_replica_misplaced"]
+                    .contains(&&*problem.kind)
             }) {
                 return Err(problem.cause.clone());
             }

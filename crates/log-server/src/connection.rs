@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use surgepage_log::storage::ReadError;
 use surgepage_log::{Message, PartitionReporter, Replica, Request};
-use surgepage_protocol::control::archive::{
-    AnnounceArchiveClaim, ChangeServers, ConfirmArchiveOwner, GetArchiveMembership,
-};
+use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::clients::{LimitClient, ListClients, ReportClient};
-use surgepage_protocol::control::discovery::GetLogView;
+use surgepage_protocol::control::discovery::{
+    GetLogView, GetReplicaLocation, MoveReplica, ShareLogView,
+};
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, ListLeases, ListWriters, RenewWriter, RevokeLease, RevokeWriter,
 };
@@ -21,7 +21,7 @@ use surgepage_protocol::control::log::{
     AcquireLease, CloseWriter, ComputeLogChecksum, ConfirmAppend, CreateLog, DeclareLogTail,
     FetchEntry, ForceTrust, GetLineage, GetLoggedShardMap, GetMinimumLeaseTag, GetReplicaStatus,
     GetSavedPosition, GetShardMap, GetShardMapVersion, JoinRecovery, OfferShardMap, OpenWriter,
-    ProbeReplicaMove, ReleaseLease, SetReplicaAddress, Subscribe, Unsubscribe, VerifyEntries,
+    ReleaseLease, Subscribe, Unsubscribe, VerifyEntries,
 };
 use surgepage_protocol::control::metadata::{
     GetMetadata, GetMetadataProgress, ReadMetadataObject, SetMetadata,
@@ -44,7 +44,7 @@ use crate::driver::{Driver, Responder};
 use crate::forwarding::{connect_to_leader, forward_connection};
 use crate::reader_limits::ReaderLimits;
 use crate::subscription::{SubscriptionSession, Subscriptions};
-use crate::{archive, epoch, peer, placement, repair};
+use crate::{archive, peer, placement, repair};
 
 /// Requests are not read while this much of the connection's output is unsent.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
@@ -292,8 +292,20 @@ impl Session {
                     }))
                 })
             }
-            GetLogView::METHOD => self
-                .answer_call(request_id, call, |GetLogView {}| Ok(epoch::build_log_view(handle))),
+            GetLogView::METHOD => self.answer_call(request_id, call, |GetLogView {}| {
+                Ok(handle.inspect_replica(Replica::build_log_view))
+            }),
+            GetReplicaLocation::METHOD => {
+                self.answer_call(request_id, call, |GetReplicaLocation {}| {
+                    Ok(handle.inspect_replica(Replica::get_location))
+                })
+            }
+            ShareLogView::METHOD => {
+                let ShareLogView { sender, view } = call.parse_params()?;
+                self.authorizer.authorize_node(NodeId::LogReplica(sender))?;
+                handle.step_replica(|driver| driver.replica.handle_shared_view(&view));
+                self.answer_call(request_id, call, |_: ShareLogView| Ok(()))
+            }
             FetchEntry::METHOD => self.send_entry(request_id, call).await?,
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))
@@ -326,18 +338,6 @@ impl Session {
                     .await?;
                 self.sender.send(|output| ChangeServers::encode_reply(output, request_id, &Ok(())));
             }
-            AnnounceArchiveClaim::METHOD => {
-                let reply = archive::announce_claim(handle, call.parse_params()?).await;
-                self.answer_call(request_id, call, |_: AnnounceArchiveClaim| reply)
-            }
-            ConfirmArchiveOwner::METHOD => {
-                let reply = archive::confirm_owner(handle, call.parse_params()?).await;
-                self.answer_call(request_id, call, |_: ConfirmArchiveOwner| reply)
-            }
-            GetArchiveMembership::METHOD => {
-                let reply = archive::get_membership(handle, call.parse_params()?).await;
-                self.answer_call(request_id, call, |_: GetArchiveMembership| reply)
-            }
             GetMetadataProgress::METHOD => {
                 self.answer_call(request_id, call, |GetMetadataProgress {}| {
                     Ok(handle.0.metadata_copy.borrow().attempted_snapshot.clone())
@@ -350,33 +350,30 @@ impl Session {
             InjectFault::METHOD => self.answer_call(request_id, call, |request| {
                 fault::inject_fault(handle.get_config(), request)
             }),
-            SetReplicaAddress::METHOD => {
-                let reply = peer::set_peer_address(handle, call.parse_params()?).await;
-                self.answer_call(request_id, call, |_: SetReplicaAddress| reply)
-            }
-            ProbeReplicaMove::METHOD => {
-                let ProbeReplicaMove(request) = call.parse_params()?;
-                let refusal = handle.0.client.check_replica_move(&request).await.err();
-                self.answer_call(request_id, call, |_: ProbeReplicaMove| Ok(refusal))
-            }
             ComputeLogChecksum::METHOD => {
-                let request = call.parse_params()?;
-                let reply = crate::log_checksum::compute_log_checksum(handle, request).await;
-                self.answer_call(request_id, call, |_: ComputeLogChecksum| reply)
+                self.answer_call(request_id, call, |ComputeLogChecksum { start, end }| {
+                    Ok(handle.inspect_replica(|replica| {
+                        replica.get_log().compute_batch_checksum(start, end)
+                    }))
+                })
             }
             VerifyEntries::METHOD => {
                 let VerifyEntries { after_index } = call.parse_params()?;
                 let result = crate::repair::verify_entries(handle, after_index).await;
                 self.answer_call(request_id, call, |_: VerifyEntries| Ok(result?))
             }
-            JoinRecovery::METHOD => {
-                self.answer_call(request_id, call, |JoinRecovery { highest_term, last_term }| {
+            JoinRecovery::METHOD => self.answer_call(
+                request_id,
+                call,
+                |JoinRecovery { highest_term, last_term, replicas }| {
                     handle.step_replica(|driver| {
                         driver.replica.check_recovery_request(last_term)?;
-                        driver.replica.join_recovery(highest_term)
+                        driver.replica.join_recovery(highest_term)?;
+                        driver.replica.merge_moves(&replicas);
+                        Ok(())
                     })
-                })
-            }
+                },
+            ),
             CreateLog::METHOD => self.answer_call(request_id, call, |CreateLog { incarnation }| {
                 handle.step_replica(|driver| driver.replica.allow_log_creation(incarnation))
             }),
@@ -473,6 +470,7 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
         ListWriters::METHOD => Request::ListWriters,
         ReportClient::METHOD => Request::ReportClient(Box::new(call.parse_params()?)),
         LimitClient::METHOD => Request::LimitClient(call.parse_params()?),
+        MoveReplica::METHOD => Request::MoveReplica(call.parse_params()?),
         ListClients::METHOD => Request::ListClients,
         SetMetadata::METHOD => Request::SetMetadata(call.parse_params()?),
         GetMetadata::METHOD => Request::GetMetadata,

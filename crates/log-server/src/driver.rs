@@ -5,7 +5,9 @@ use std::sync::mpsc;
 
 use bytes::BytesMut;
 use surgepage_log::storage::StorageWrite;
-use surgepage_log::{EntryRead, Output, Replica, Reply, Request, RequestToken, Response};
+use surgepage_log::{
+    EntryRead, GateRecord, Output, Replica, Reply, Request, RequestToken, Response,
+};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::encode_control_reply;
 use surgepage_protocol::control::statistics::LatencyHistogram;
@@ -13,8 +15,6 @@ use surgepage_protocol::frame::{FrameKind, encode_header};
 use surgepage_transport::FrameSender;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
-
-use crate::epoch_gate::EpochGate;
 
 /// Messages for a peer are dropped while this much is unsent. The protocol recovers from the loss.
 const MAX_PEER_QUEUE_BYTES: usize = 64 << 20;
@@ -41,13 +41,13 @@ pub(crate) struct DeferredOutput {
     /// follower's acknowledgement would otherwise wait.
     pub notifications: Vec<(FrameSender, BytesMut)>,
     pub reads: Vec<EntryRead>,
+    pub gate_record: Option<GateRecord>,
 }
 
 /// The replica, and the destinations of its output.
 pub(crate) struct Driver {
     pub replica: Replica,
     pub peer_senders: BTreeMap<ReplicaId, FrameSender>,
-    pub epoch_gate: EpochGate,
     pub sync_latency: LatencyHistogram,
     start_time: Instant,
     /// When the timer task wakes next.
@@ -62,7 +62,6 @@ pub(crate) struct Driver {
 impl Driver {
     pub fn new(replica: Replica, write_sender: mpsc::Sender<StorageWrite>) -> Self {
         Self {
-            epoch_gate: EpochGate::new(&replica),
             replica,
             peer_senders: BTreeMap::new(),
             sync_latency: LatencyHistogram::default(),
@@ -96,7 +95,11 @@ impl Driver {
             let _ = self.write_sender.send(write);
         }
         self.send_replies();
-        DeferredOutput { notifications, reads: std::mem::take(&mut self.output.reads) }
+        DeferredOutput {
+            notifications,
+            reads: std::mem::take(&mut self.output.reads),
+            gate_record: self.output.gate_record.take(),
+        }
     }
 
     fn send_messages(&mut self) -> Vec<(FrameSender, BytesMut)> {
@@ -132,18 +135,8 @@ impl Driver {
         // Many replies leave through their connections' tasks, without holding the replica.
         let is_immediate = self.output.replies.len() == 1;
         for (token, reply) in self.output.replies.drain(..) {
-            let reply = match reply {
-                // Another cluster may have claimed the archive since the append was accepted.
-                Ok(Response::Appended(_)) => self.replica.check_archive().and(reply),
-                reply => reply,
-            };
             match self.responders.remove(&token).expect("a request has one reply") {
                 Responder::Channel(sender) => drop(sender.send(reply)),
-                Responder::Connection { sender, request_id, .. }
-                    if self.epoch_gate.should_hold(&reply) =>
-                {
-                    self.epoch_gate.hold_reply(sender, request_id, reply)
-                }
                 Responder::Connection { sender, request_id, .. } if is_immediate => {
                     self.frame_buffer.clear();
                     encode_reply(&mut self.frame_buffer, request_id, &reply);

@@ -6,16 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
-use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{
     BLOCK_BYTES, DamagedEntry, LogStorage, ReadError, ReadStart, StorageWrite,
 };
-use surgepage_log::{EntryRead, Replica, Reply, Request};
+use surgepage_log::{EntryRead, GateRecord, Replica, Reply, Request};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::PlacementStatus;
+use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::log::{FetchEntry, ReplicaStatus};
 use surgepage_protocol::control::problem::{Impact, Problem, ProblemSet, Warning};
 use surgepage_protocol::frame::FrameKind;
@@ -24,10 +24,9 @@ use surgepage_transport::{Connection, Connector, Endpoint, TransportError, parse
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::archive::{ArchiveLink, MetadataCopyStatus};
+use crate::archive_link::{ArchiveLink, MetadataCopyStatus};
 use crate::disk::FileDisk;
 use crate::driver::{Driver, Responder};
-use crate::epoch::check_peer_epoch;
 use crate::shard_map_cache::ShardMapCache;
 
 /// The size of one read from the entries in memory.
@@ -37,6 +36,8 @@ const CACHE_READ_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_READS: usize = 2;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -53,9 +54,9 @@ pub(crate) struct LogNode {
     pub disk: Arc<FileDisk>,
     pub storage: Arc<LogStorage>,
     pub connector: Connector,
-    /// It learns and stores the addresses of the replicas.
-    pub client: Client,
-    pub peer_addresses: BTreeMap<ReplicaId, watch::Receiver<String>>,
+    pub peer_ids: Vec<ReplicaId>,
+    /// The last record that the replica has output. Its table has the addresses to dial.
+    pub gate_record: watch::Sender<GateRecord>,
     /// Why each node that should answer at its address does not.
     pub unreachable_nodes: Mutex<BTreeMap<NodeId, String>>,
     runtime: tokio::runtime::Handle,
@@ -95,15 +96,11 @@ impl LogHandle {
     ) -> io::Result<Self> {
         let ReplicaStatus { id, saved, .. } = replica.get_status();
         let peers = config.log_replicas.iter().filter(|peer| peer.id != id);
-        let node = config.find_node(NodeId::LogReplica(id)).map_err(io::Error::other)?;
-        let client = Client::with_state_directory(&config, node.data_directory)?;
         Ok(Self(Arc::new(LogNode {
             id,
             connector: Connector::new(&config)?,
-            peer_addresses: peers
-                .filter_map(|peer| Some((peer.id, client.watch_replica_address(peer.id)?)))
-                .collect(),
-            client,
+            peer_ids: peers.map(|peer| peer.id).collect(),
+            gate_record: watch::Sender::new(replica.get_gate_record().clone()),
             unreachable_nodes: Mutex::default(),
             config,
             format,
@@ -250,6 +247,9 @@ impl LogHandle {
         let result = apply_inputs(&mut driver);
         let saved = driver.replica.get_log().get_commit().position;
         let output = driver.dispatch_output();
+        if let Some(record) = output.gate_record {
+            self.0.gate_record.send_replace(record);
+        }
         if saved != previous_saved {
             self.0.saved_position.send_replace(saved);
         }
@@ -261,6 +261,13 @@ impl LogHandle {
         output.notifications.iter().for_each(|(sender, frame)| sender.send_now(frame));
         output.reads.into_iter().for_each(|read| self.spawn_entry_read(read));
         result
+    }
+
+    /// Returns the address of `peer` in `record`, unless that has another address for this replica.
+    pub(crate) fn find_peer_address(&self, record: &GateRecord, peer: ReplicaId) -> Option<String> {
+        let own_address = self.0.config.find_node(NodeId::LogReplica(self.0.id)).ok()?.address;
+        record.replicas.find_entry(self.0.id).filter(|own| own.address == own_address)?;
+        Some(record.replicas.find_entry(peer)?.address.clone())
     }
 
     fn spawn_entry_read(&self, read: EntryRead) {
@@ -281,16 +288,42 @@ pub(crate) async fn connect_to_peer(
     handle: &LogHandle,
     peer: ReplicaId,
 ) -> Result<Connection, TransportError> {
-    let address = handle.0.peer_addresses[&peer].borrow().clone();
+    let address = handle.find_peer_address(&handle.0.gate_record.borrow(), peer);
+    let address = address.ok_or_else(|| io::Error::other("this replica is misplaced"))?;
     let handshake = handle.0.connector.connect(&address, Endpoint::LogReplica(peer));
     timeout(CONNECT_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
+}
+
+/// Makes one call on a connection of its own.
+pub(crate) async fn query_peer<Request: ControlRequest>(
+    handle: &LogHandle,
+    peer: ReplicaId,
+    request: &Request,
+) -> Option<Request::Response> {
+    let call = async { connect_to_peer(handle, peer).await?.call(request).await };
+    timeout(QUERY_TIMEOUT, call).await.ok()?.ok()
+}
+
+/// Fails unless the replica on `connection` is in this replica's epoch. The committed entries of
+/// two epochs can differ, although they have the same index, term and position.
+async fn check_peer_epoch(
+    handle: &LogHandle,
+    connection: &mut Connection,
+) -> Result<(), TransportError> {
+    let peer_epoch = connection.call(&GetLogView {}).await?.epoch;
+    let epoch = handle.inspect_replica(Replica::find_end_epoch);
+    if peer_epoch != epoch {
+        let reason = format!("the peer's log has epoch {peer_epoch}, but this log has {epoch}");
+        return Err(ServiceError::Unavailable { reason }.into());
+    }
+    Ok(())
 }
 
 /// Returns whether the entry was repaired, or turned out to be trimmed elsewhere.
 async fn repair_entry(handle: &LogHandle, damage: DamagedEntry, cause: &ReadError) -> bool {
     let index = damage.get_index();
     handle.0.gauges.damage_count.fetch_add(1, Relaxed);
-    for &peer in handle.0.peer_addresses.keys() {
+    for &peer in &handle.0.peer_ids {
         match copy_entry(handle, peer, damage).await {
             Ok(()) => {
                 handle.0.gauges.repair_count.fetch_add(1, Relaxed);

@@ -4,16 +4,16 @@
 //! output, so no input waits for a thread switch. One thread writes and syncs the segments.
 
 mod archive;
+mod archive_link;
 mod connection;
 mod disk;
 mod driver;
-mod epoch;
-mod epoch_gate;
 mod fixed_settings;
 mod forwarding;
+mod gate_record;
 mod handle;
 mod import_record;
-mod log_checksum;
+mod legacy_location;
 mod maintenance;
 mod offline;
 mod oversized_batches;
@@ -21,7 +21,6 @@ mod peer;
 mod placement;
 mod reachability;
 mod reader_limits;
-mod relocation;
 mod repair;
 mod shard_map_cache;
 mod shard_maps;
@@ -137,28 +136,30 @@ async fn serve_replica(
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     let disk = Arc::new(disk::FileDisk::open(&config, id)?);
     import_record::check_import_record(&disk.directory, &config)?;
+    let stored_gate = gate_record::StoredGate::read(&disk.directory, &config)?;
 
     let limits = Limits::default();
     let (writer_seed, replica_seed) = Uuid::new_v4().as_u64_pair();
     let (storage, recovered, segment_writer) =
-        startup::open_log(&config, id, &disk, accepted_start, writer_seed).await?;
+        startup::open_log(&config, id, &disk, stored_gate.get_table(), accepted_start, writer_seed)
+            .await?;
     let damage = recovered.damage;
     let listener = Listener::bind(&config, NodeId::LogReplica(id)).await?;
     let (log_end, disk_trust) = (recovered.get_end().position.0, recovered.vote.trust);
     tracing::info!(%id, log_end, ?disk_trust, "log replica started");
 
-    let replica = Replica::new(config.clone(), id, format.clone(), limits, recovered, replica_seed);
+    let mut replica =
+        Replica::new(config.clone(), id, format.clone(), limits, recovered, replica_seed);
     startup::check_copy_count(&config, &storage, &replica)?;
+    stored_gate.restore_gate(&disk.directory, &config, &mut replica);
     let (write_sender, write_receiver) = std::sync::mpsc::channel();
     let handle = LogHandle::new(config, format, disk, storage, replica, write_sender)?;
-    relocation::check_location(&handle).await;
     witness::start_witness(&handle)?;
-    archive::require_archive_check(&handle);
     let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;
     damage.into_iter().for_each(|damage| startup::report_damage(&handle, damage));
     peer::spawn_peer_links(&handle);
     tokio::spawn(timers::run_timers(handle.clone()));
-    tokio::spawn(epoch::run_epoch_gate(handle.clone()));
+    tokio::spawn(gate_record::store_records(handle.clone()));
     tokio::spawn(warnings::sample_warnings(handle.clone()));
     tokio::spawn(oversized_batches::measure_oversized_batches(handle.clone()));
     tokio::spawn(repair::run_scrub(handle.clone()));

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use surgepage_log::{HEALTH_PROBE_INTERVAL, LinkSample, Replica};
 use surgepage_protocol::control::ControlRequest;
-use surgepage_protocol::control::discovery::GetLogView;
+use surgepage_protocol::control::discovery::{GetLogView, ShareLogView};
 use surgepage_protocol::control::leader_health::{GetLeaderHealth, SegmentCounts};
-use surgepage_protocol::control::log::{GetReplicaStatus, SetReplicaAddress};
+use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::frame::Frame;
-use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
+use surgepage_protocol::{NodeId, ProtocolVersion, ReplicaId};
 use surgepage_transport::{Connection, TransportError};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,22 +33,9 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_NAMED_NODES: usize = 10;
 
 pub(crate) fn spawn_peer_links(handle: &LogHandle) {
-    let client = handle.0.client.clone();
-    tokio::spawn(async move { client.discover_replicas().await });
-    for &peer in handle.0.peer_addresses.keys() {
+    for &peer in &handle.0.peer_ids {
         tokio::spawn(maintain_link(handle.clone(), peer));
     }
-}
-
-pub(crate) async fn set_peer_address(
-    handle: &LogHandle,
-    request: SetReplicaAddress,
-) -> Result<(), ServiceError> {
-    if request.replica == handle.get_id() {
-        let reason = format!("{} is not the id of another log replica", request.replica);
-        return Err(ServiceError::Invalid { reason });
-    }
-    handle.0.client.set_replica_address(request).await
 }
 
 impl LogHandle {
@@ -65,24 +52,27 @@ impl LogHandle {
 }
 
 async fn maintain_link(handle: LogHandle, peer: ReplicaId) {
-    let mut address = handle.0.peer_addresses[&peer].clone();
+    let mut records = handle.0.gate_record.subscribe();
     let mut disconnect_time = Instant::now();
     let mut logged_error = String::new();
     loop {
+        let address = handle.find_peer_address(&records.borrow(), peer);
         tokio::select! {
-            Err(error) = run_link(&handle, peer) => {
+            Err(error) = run_link(&handle, peer), if address.is_some() => {
                 if std::mem::replace(&mut logged_error, error.to_string()) != logged_error {
                     tracing::warn!(%peer, %error, "no connection to a log replica");
                 }
                 if handle.step_replica(|driver| driver.peer_senders.contains_key(&peer)) {
                     disconnect_time = Instant::now();
                 } else if disconnect_time.elapsed() >= UNREACHABLE_TIMEOUT {
-                    let address = handle.0.peer_addresses[&peer].borrow().clone();
+                    let address = address.as_deref().unwrap_or_default();
                     let cause = format!("log replica {peer} is not at {address}: {error}");
                     handle.lock_unreachable_nodes().insert(NodeId::LogReplica(peer), cause);
                 }
             }
-            _ = address.changed() => {}
+            _ = records.wait_for(|record| handle.find_peer_address(record, peer) != address) => {
+                disconnect_time = Instant::now();
+            }
         }
         handle.step_replica(|driver| driver.peer_senders.remove(&peer));
         sleep(RECONNECT_DELAY).await;
@@ -103,6 +93,7 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
     handle.lock_unreachable_nodes().remove(&NodeId::LogReplica(peer));
     let (mut checked_rejection_time, mut segment_counts) = (None, SegmentCounts::default());
     loop {
+        exchange_views(handle, peer, &mut connection).await?;
         let start_time = Instant::now();
         while start_time.elapsed() < PROBE_INTERVAL {
             // Nothing arrives between probes, so this read ends only if the peer closes.
@@ -113,9 +104,6 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
             probe_health(handle, peer, &mut connection, &mut segment_counts).await?;
         }
         call_peer(handle, peer, &mut connection, &GetReplicaStatus {}).await?;
-        // A client's poll ends at the first majority, which may never include this peer.
-        let view = call_peer(handle, peer, &mut connection, &GetLogView {}).await?;
-        handle.0.client.merge_moved_replicas(&view.moved_replicas);
         // A second process uses the peer's id. The address may be a name that has moved to it.
         let time =
             handle.inspect_replica(|replica| replica.peer_processes.find_rejection_time(peer));
@@ -125,6 +113,26 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
         {
             return Err(std::io::Error::other("the address now leads to another process").into());
         }
+    }
+}
+
+/// Learns the epoch and the moves of `peer`, and gives it the moves that it lacks. A misplaced peer
+/// dials nobody, and one that has missed every move reaches nobody.
+async fn exchange_views(
+    handle: &LogHandle,
+    peer: ReplicaId,
+    connection: &mut Connection,
+) -> Result<(), TransportError> {
+    let peer_view = call_peer(handle, peer, connection, &GetLogView {}).await?;
+    let own_view = handle.step_replica(|driver| {
+        driver.replica.handle_peer_view(peer, &peer_view).then(|| driver.replica.build_log_view())
+    });
+    match own_view {
+        Some(view) if connection.get_protocol_version().is_at_least(ProtocolVersion::V0_3) => {
+            call_peer(handle, peer, connection, &ShareLogView { sender: handle.get_id(), view })
+                .await
+        }
+        _ => Ok(()),
     }
 }
 

@@ -45,7 +45,6 @@ pub(crate) async fn change_servers(
 ) -> Result<(), ServiceError> {
     // This confirms the leadership, so the map below is current.
     handle.submit_request(Request::GetSavedPosition).await?;
-    crate::relocation::confirm_location(handle);
     let (map, copies) = (handle.load_shard_map().await?, handle.get_config().copies);
     let (result, change) =
         handle.run_blocking(move |_| (map.change_servers(&change, copies), change)).await;

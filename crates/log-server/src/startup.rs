@@ -13,7 +13,7 @@ use surgepage_format::Position;
 use surgepage_log::storage::{
     LogDamage, LogStorage, RecoveredLog, SegmentWriter, StorageError, UnreadableLog, is_media_error,
 };
-use surgepage_log::{Limits, Replica, TICK_INTERVAL};
+use surgepage_log::{Limits, Replica, ReplicaTable, TICK_INTERVAL};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -35,6 +35,7 @@ pub(crate) async fn open_log(
     config: &ClusterConfig,
     id: ReplicaId,
     disk: &Arc<FileDisk>,
+    table: &ReplicaTable,
     accepted_start: Option<Position>,
     writer_seed: u64,
 ) -> Result<(Arc<LogStorage>, RecoveredLog, SegmentWriter), LogServerError> {
@@ -46,7 +47,7 @@ pub(crate) async fn open_log(
     let result = match open_storage() {
         Err(StorageError::Io(error)) if is_media_error(&error) => {
             let log = UnreadableLog::open(disk.clone(), config, segment_bytes)?;
-            if !can_copy_log(config, id, disk, log.compute_epoch()).await? {
+            if !can_copy_log(config, id, table, log.compute_epoch()).await? {
                 return Err(build_refusal(format!(
                     "{error}, and no leader of this log answers; repair the disk, or start the \
                      other replicas and then this one"
@@ -81,7 +82,7 @@ pub(crate) async fn open_log(
         let owner_epoch = (!storage.is_from_first_release()).then(|| recovered.compute_epoch());
         if intact_start.is_some() && intact_start == accepted_start {
             tracing::warn!("an operator accepts the loss of the start of this replica's log");
-        } else if can_copy_log(config, id, disk, recovered.compute_epoch()).await? {
+        } else if can_copy_log(config, id, table, recovered.compute_epoch()).await? {
             tracing::warn!("discarding the damaged log, to copy it from the leader");
             storage.discard_log(&mut recovered)?;
         } else if let Some(start) = intact_start
@@ -143,14 +144,16 @@ pub(crate) fn check_copy_count(
 async fn can_copy_log(
     config: &ClusterConfig,
     id: ReplicaId,
-    disk: &FileDisk,
+    table: &ReplicaTable,
     epoch: u64,
 ) -> Result<bool, LogServerError> {
-    if config.log_replicas.len() == 1 {
+    let is_misplaced = table.find_entry(id).map(|own| &own.address)
+        != ReplicaTable::new(config).find_entry(id).map(|own| &own.address);
+    if config.log_replicas.len() == 1 || is_misplaced {
         return Ok(false);
     }
-    let client = Client::with_state_directory(config, disk.directory.get_path())?;
-    client.set_own_replica(id);
+    let client = Client::new(config)?;
+    client.merge_moved_replicas(&table.list_moves());
     let reply = client.with_timeout(LEADER_TIMEOUT).call_leader(&GetSavedPosition {}).await;
     Ok(reply.is_ok_and(|saved| [ANY_EPOCH, saved.epoch].contains(&epoch)))
 }
@@ -163,7 +166,9 @@ async fn is_archived(config: &ClusterConfig, owner_epoch: Option<u64>, position:
         let range = archive.find_restorable_range().await?;
         let is_restorable = range.oldest.is_some() && range.newest >= position;
         match owner_epoch {
-            Some(epoch) if is_restorable => archive.is_owned_by_epoch(epoch).await,
+            Some(epoch) if is_restorable => {
+                archive.read_owner_epoch().await.map(|owner| owner == epoch)
+            }
             _ => Ok(is_restorable),
         }
     };

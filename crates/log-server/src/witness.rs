@@ -13,10 +13,10 @@ use surgepage_protocol::control::problem::{Impact, Problem};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::handle::query_peer;
 use crate::{LogHandle, LogServerError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 const MISSING_LOG_PROBLEM: &str = "log_missing";
@@ -99,7 +99,7 @@ pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
         findings
             .extend(get_copy_path(handle, &path).map(|path| inspect_witness(&path)).transpose()?);
         if let Some((creation, Some(problem))) = findings.into_iter().max_by_key(|entry| entry.0) {
-            if creation == LogCreation::Refused && handle.0.peer_addresses.is_empty() {
+            if creation == LogCreation::Refused && handle.0.peer_ids.is_empty() {
                 return build_refusal(problem.cause);
             }
             handle.step_replica(|driver| driver.replica.set_log_creation(creation));
@@ -108,7 +108,7 @@ pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
     } else if read_witness(&path)?.is_some_and(|text| text != describe_log(handle).as_bytes()) {
         return build_refusal(describe_missing_log(&path));
     }
-    handle.step_replica(|driver| driver.epoch_gate.is_witness_pending = true);
+    handle.step_replica(|driver| driver.replica.set_witness_pending(true));
     tokio::spawn(maintain_witnesses(handle.clone(), path));
     Ok(())
 }
@@ -133,15 +133,15 @@ async fn report_missing_log(handle: LogHandle, problem: Problem) {
     while handle.inspect_replica(|replica| {
         is_log_empty(replica) && replica.get_log_creation() != LogCreation::Allowed
     }) {
-        let calls = JoinSet::from_iter(handle.0.peer_addresses.keys().map(|&peer| {
-            let client = handle.0.client.with_timeout(PEER_TIMEOUT);
-            async move { client.call_replica(peer, &GetReplicaStatus {}).await }
+        let calls = JoinSet::from_iter(handle.0.peer_ids.iter().map(|&peer| {
+            let handle = handle.clone();
+            async move { query_peer(&handle, peer, &GetReplicaStatus {}).await }
         }));
         let statuses = Vec::from_iter(calls.join_all().await.into_iter().flatten());
         if statuses.iter().any(|status| status.last_index > 0) {
             break;
         }
-        if statuses.len() == handle.0.peer_addresses.len() {
+        if statuses.len() == handle.0.peer_ids.len() {
             problems.set_problem(problem.clone());
         }
         sleep(5 * POLL_INTERVAL).await;
@@ -157,10 +157,7 @@ async fn maintain_witnesses(handle: LogHandle, path: PathBuf) {
     loop {
         let (node, path) = (handle.clone(), path.clone());
         let result = handle.run_blocking(move |_| write_witnesses(&node, &path)).await;
-        handle.step_replica(|driver| {
-            driver.epoch_gate.is_witness_pending = false;
-            driver.epoch_gate.open_for_epoch(driver.epoch_gate.open_epoch);
-        });
+        handle.step_replica(|driver| driver.replica.set_witness_pending(false));
         let Err(error) = result else { return handle.0.disk_problems.clear_problem(WRITE_PROBLEM) };
         let cause = format!(
             "cannot write the witness, which guards against a start on unmounted disks: {error}; \

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, TailState};
 use surgepage_protocol::control::clients::{ClientLimit, list_limit_names};
+use surgepage_protocol::control::discovery::MovedReplica;
 use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::control::metadata::{MetadataRecord, SetMetadata};
 use surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT;
@@ -20,7 +21,7 @@ use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{DecodeError, LeaseId, ProtocolVersion, ReplicaId, WriterId};
 
 use crate::shard_map::{COMPACT_MARKER, EncodedShardMap};
-use crate::{DiskProof, MAX_SESSIONS};
+use crate::{DiskProof, MAX_SESSIONS, ReplicaTable};
 
 /// A change to [`Annotations`]. A replica ignores a variant that it does not know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +34,7 @@ pub(crate) enum Annotation {
     Lease(LeaseId, String),
     ClientLimit(String, ClientLimit),
     DiskProof(ReplicaId, DiskProof),
+    ReplicaMove(MovedReplica),
     EndedKey(u64),
     Silence(WriterSilence),
     UnprovenTerm(u64),
@@ -64,6 +66,8 @@ pub(crate) struct Annotations {
     pub client_limits: BTreeMap<String, ClientLimit>,
     /// The latest proof of each replica's disk.
     pub disk_proofs: BTreeMap<ReplicaId, DiskProof>,
+    /// The latest move of each replica that has one.
+    pub moved_replicas: ReplicaTable,
     /// The keys of recently cancelled or ended sessions, whose late requests open nothing.
     pub ended_keys: VecDeque<u64>,
     pub silence: WriterSilence,
@@ -137,6 +141,7 @@ impl Annotations {
             }
             Annotation::ClientLimit(name, limit) => _ = self.client_limits.insert(name, limit),
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
+            Annotation::ReplicaMove(moved) => _ = self.moved_replicas.merge_move(&moved),
             Annotation::Silence(silence) => self.silence = silence,
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
             Annotation::LossEvidence(evidence) => self.loss_evidence = Some(evidence),

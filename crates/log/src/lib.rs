@@ -8,6 +8,7 @@ mod annotations;
 mod consensus;
 pub mod entry;
 pub mod fanout;
+mod gate;
 mod handover;
 mod local_log;
 mod output;
@@ -23,6 +24,10 @@ mod tests;
 
 pub use consensus::quorum::has_quorum;
 pub use consensus::{DiskProof, EntryRead, Message};
+pub use gate::{
+    ArchiveEvent, GateRecord, HoldReason, OTHER_OWNER_CAUSE, RecoveryAddresses, RefusalReason,
+    ReplicaTable, Verdict,
+};
 pub use handover::{HEALTH_PROBE_INTERVAL, HandoverCause, LinkSample, PartitionReporter};
 pub use local_log::LocalLog;
 pub use output::Output;

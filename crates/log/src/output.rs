@@ -3,7 +3,7 @@
 use surgepage_protocol::ReplicaId;
 
 use crate::storage::StorageWrite;
-use crate::{EntryRead, Message, Reply, RequestToken};
+use crate::{EntryRead, GateRecord, Message, Reply, RequestToken};
 
 /// What a replica asks its shell to do.
 #[derive(Debug, Default)]
@@ -14,6 +14,8 @@ pub struct Output {
     pub writes: Vec<StorageWrite>,
     /// Reads to perform, and to answer with [`crate::Replica::handle_entries_read`].
     pub reads: Vec<EntryRead>,
+    /// A record to store in place of the last, for [`crate::Replica::restore_gate`].
+    pub gate_record: Option<GateRecord>,
     /// Replies to requests.
     pub replies: Vec<(RequestToken, Reply)>,
 }

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::control::clients::{ClientEntry, LimitClient, ReadAllowance, ReportClient};
+use surgepage_protocol::control::discovery::{MoveReplica, MovedReplica};
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
 };
@@ -45,6 +46,7 @@ pub enum Request {
     ReportClient(Box<ReportClient>),
     LimitClient(LimitClient),
     ListClients,
+    MoveReplica(MoveReplica),
     SetMetadata(SetMetadata),
     GetMetadata,
     ReportProgress(ReportProgress),
@@ -101,6 +103,7 @@ pub enum Response {
     ReadAllowance(ReadAllowance),
     Clients(Vec<ClientEntry>),
     Metadata(Option<Box<MetadataRecord>>),
+    MovedReplica(MovedReplica),
     Done,
 }
 

@@ -15,6 +15,10 @@ pub enum PlantedBug {
     TrustStaleDisk,
     /// A replica's earlier disk still counts after another one has been proven.
     CountReplacedDisk,
+    /// A directory takes part at any address, as if every copy were a move.
+    ServeAtAnyAddress,
+    /// A new epoch serves in an outage of the archive, before it has become the owner.
+    ServeBeforeOwnerChange,
     /// A retried append is saved again.
     SkipDeduplication,
     /// An append is accepted although an earlier sequence number is missing.

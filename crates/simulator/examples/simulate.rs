@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use surgepage_simulator::{get_current_seed, run_seed, run_seeds};
+use surgepage_simulator::{Simulation, get_current_seed};
 
 #[derive(Parser)]
 struct Options {
@@ -15,10 +15,14 @@ struct Options {
     /// Prints the faults, restarts, elections and workers' logs of the first seed
     #[arg(long)]
     trace: bool,
+    /// Runs moves, copies and recoveries of log replicas, with their archive
+    #[arg(long)]
+    moves: bool,
 }
 
 fn main() -> ExitCode {
-    let Options { first_seed, seeds, trace } = Options::parse();
+    let Options { first_seed, seeds, trace, moves } = Options::parse();
+    let simulation = if moves { Simulation::Moves } else { Simulation::Cluster };
     if trace {
         tracing_subscriber::fmt().without_time().with_ansi(false).init();
     }
@@ -27,8 +31,11 @@ fn main() -> ExitCode {
         eprintln!("seed {} fails", get_current_seed());
         print_panic(panic)
     }));
-    let result =
-        if trace { run_seed(first_seed, true) } else { run_seeds(first_seed..first_seed + seeds) };
+    let result = if trace {
+        simulation.run_seed(first_seed, true)
+    } else {
+        simulation.run_seeds(first_seed..first_seed + seeds)
+    };
     match result {
         Ok(summary) => {
             summary.counters.iter().for_each(|(name, count)| println!("{count:>12} {name}"));

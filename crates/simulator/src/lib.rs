@@ -7,6 +7,7 @@ mod cluster;
 mod environment;
 mod faults;
 mod log;
+mod moves;
 mod operator;
 mod page_server;
 mod reader;
@@ -31,9 +32,12 @@ pub struct Summary {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "seed {seed}: {message}\nreplay it with: cargo run -p surgepage-simulator --example simulate \
-     -- --first-seed {seed} --seeds 1 --trace"
+     -- --first-seed {seed} --seeds 1 --trace{}",
+    if *simulation == Simulation::Moves { " --moves" } else { "" }
 )]
 pub struct Violation {
+    /// What has run.
+    pub simulation: Simulation,
     /// The run's seed.
     pub seed: u64,
     /// The failed assertion.
@@ -49,27 +53,40 @@ pub fn get_current_seed() -> u64 {
     CURRENT_SEED.get()
 }
 
-/// Runs one seed on the current thread. With `is_traced`, it prints every event.
-pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, Violation> {
-    CURRENT_SEED.set(seed);
-    std::panic::catch_unwind(|| cluster::Cluster::new(seed, is_traced).run_to_end()).map_err(
-        |panic| {
+/// What a seed runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Simulation {
+    /// Log replicas, page servers and clients under faults.
+    Cluster,
+    /// Log replicas that move, are copied and are recovered, with their archive.
+    Moves,
+}
+
+impl Simulation {
+    /// Runs one seed on the current thread. With `is_traced`, it prints every event.
+    pub fn run_seed(self, seed: u64, is_traced: bool) -> Result<Summary, Violation> {
+        CURRENT_SEED.set(seed);
+        let result = std::panic::catch_unwind(|| match self {
+            Self::Cluster => cluster::Cluster::new(seed, is_traced).run_to_end(),
+            Self::Moves => moves::run_random_operations(seed, is_traced),
+        });
+        result.map_err(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let message =
                 text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().to_owned();
-            Violation { seed, message }
-        },
-    )
-}
+            Violation { simulation: self, seed, message }
+        })
+    }
 
-/// Runs `seeds` in parallel, and adds up their summaries.
-pub fn run_seeds(seeds: Range<u64>) -> Result<Summary, Violation> {
-    let summaries = seeds.into_par_iter().map(|seed| run_seed(seed, false));
-    summaries.try_reduce(Summary::default, |mut total, summary| {
-        total.trace_digest ^= summary.trace_digest;
-        for (name, count) in summary.counters {
-            *total.counters.entry(name).or_default() += count;
-        }
-        Ok(total)
-    })
+    /// Runs `seeds` in parallel, and adds up their summaries.
+    pub fn run_seeds(self, seeds: Range<u64>) -> Result<Summary, Violation> {
+        let summaries = seeds.into_par_iter().map(|seed| self.run_seed(seed, false));
+        summaries.try_reduce(Summary::default, |mut total, summary| {
+            total.trace_digest ^= summary.trace_digest;
+            for (name, count) in summary.counters {
+                *total.counters.entry(name).or_default() += count;
+            }
+            Ok(total)
+        })
+    }
 }

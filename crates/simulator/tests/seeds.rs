@@ -1,10 +1,10 @@
 //! The seeds that run in CI, and the proof that the simulator detects bugs.
 
-use surgepage_simulator::{run_seed, run_seeds};
+use surgepage_simulator::Simulation::Cluster;
 
 #[test]
 fn seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let summary = run_seeds(0..400).unwrap_or_else(|violation| panic!("{violation}"));
+    let summary = Cluster.run_seeds(0..400).unwrap_or_else(|violation| panic!("{violation}"));
     for name in [
         "catch-up from disk",
         "exit on a disk error",
@@ -53,8 +53,8 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
 
 #[test]
 fn seed_replays_identically() {
-    assert_eq!(run_seed(7, false), run_seed(7, false));
-    assert_ne!(run_seed(7, false), run_seed(8, false));
+    assert_eq!(Cluster.run_seed(7, false), Cluster.run_seed(7, false));
+    assert_ne!(Cluster.run_seed(7, false), Cluster.run_seed(8, false));
 }
 
 #[cfg(debug_assertions)]
@@ -93,7 +93,7 @@ fn planted_bugs_are_detected() {
         let seeds = if bug == PlantedBug::CountReplacedDisk { 300..400 } else { 0..300 };
         let violation = seeds.into_par_iter().find_map_any(|seed| {
             set_planted_bug(Some(bug));
-            let result = run_seed(seed, false);
+            let result = Cluster.run_seed(seed, false);
             set_planted_bug(None);
             result.err()
         });

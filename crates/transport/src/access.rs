@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::de::IgnoredAny;
-use surgepage_protocol::control::archive::{ConfirmArchiveOwner, GetArchiveMembership};
+use surgepage_protocol::control::discovery::ShareLogView;
 use surgepage_protocol::control::leader_health::{AcceptForwarding, GetLeaderHealth};
 use surgepage_protocol::control::log::FetchEntry;
 use surgepage_protocol::control::role::list_methods;
@@ -19,13 +19,8 @@ use crate::credential::PeerCredential;
 const MAX_READER_BODY_BYTES: usize = 1 << 20;
 
 /// The methods of the node role that a page server has no use for.
-const REPLICA_METHODS: [&str; 5] = [
-    AcceptForwarding::METHOD,
-    ConfirmArchiveOwner::METHOD,
-    FetchEntry::METHOD,
-    GetArchiveMembership::METHOD,
-    GetLeaderHealth::METHOD,
-];
+const REPLICA_METHODS: [&str; 4] =
+    [AcceptForwarding::METHOD, FetchEntry::METHOD, ShareLogView::METHOD, GetLeaderHealth::METHOD];
 
 /// What a peer's certificate allows.
 #[derive(Clone, Copy)]

@@ -10,7 +10,6 @@ use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardId;
 
 use crate::fixture::{Fixture, SHARD_COUNT};
-use crate::ownership::build_claimant;
 use crate::pages::expire_log;
 
 const LOST_ORIGIN: Origin = Origin { epoch: 7, term: 1 };
@@ -20,7 +19,7 @@ const NEW_ORIGIN: Origin = Origin { epoch: 8, term: 1_000_001 };
 async fn change_owner(fixture: &Fixture, terms: &[(Position, Origin)]) -> Result<Lineage> {
     let (archive, mut lineage) = (Archive::open(&fixture.config).await?, Lineage::default());
     terms.iter().for_each(|&(start, origin)| lineage.start_term(start, origin));
-    archive.claim_ownership(&build_claimant(fixture, &["a"], 0), &lineage).await?;
+    archive.claim_ownership(&lineage).await?;
     archive.enable_origin_names().await?;
     Ok(lineage)
 }

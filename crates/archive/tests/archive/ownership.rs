@@ -4,24 +4,12 @@ use std::fs;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use surgepage_archive::{Archive, ArchiveError, Claimant, LogChecksums, LogUploader};
+use surgepage_archive::{Archive, ArchiveError, LogChecksums, LogUploader};
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::Position;
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::lineage::{Lineage, Origin};
 
 use crate::fixture::{Fixture, assert_error};
-
-/// Returns the replica `id` of a log at `hosts`, whose data directory is named after its host.
-pub fn build_claimant(fixture: &Fixture, hosts: &[&str], id: u8) -> Claimant {
-    let replicas = hosts.iter().enumerate().map(|(id, host)| {
-        toml::from_str(&format!("id = {id}\naddress = '{host}:1'\ndata_directory = ''")).unwrap()
-    });
-    let config = ClusterConfig { log_replicas: replicas.collect(), ..fixture.config.clone() };
-    let directory = fixture.directory.path().join(hosts[usize::from(id)]);
-    fs::create_dir_all(&directory).unwrap();
-    Claimant::new(&config, ReplicaId(id.into()), &directory).unwrap()
-}
 
 fn build_lineage(epochs: &[u64]) -> Lineage {
     let mut lineage = Lineage::default();
@@ -30,9 +18,7 @@ fn build_lineage(epochs: &[u64]) -> Lineage {
 }
 
 pub async fn check_concurrent_claims(fixture: &Fixture) {
-    let claimant = build_claimant(fixture, &["a"], 0);
-    let claim =
-        async |epoch| fixture.archive.claim_ownership(&claimant, &build_lineage(&[epoch])).await;
+    let claim = async |epoch| fixture.archive.claim_ownership(&build_lineage(&[epoch])).await;
     let (winners, losers): (Vec<_>, _) =
         join_all((1..=16).map(&claim)).await.into_iter().partition(Result::is_ok);
     assert_eq!(winners.len(), 1);
@@ -46,41 +32,27 @@ async fn one_of_concurrent_logs_becomes_the_owner() -> Result<()> {
 }
 
 #[tokio::test]
-async fn ownership_follows_replaced_replicas_and_a_forced_recovery() -> Result<()> {
+async fn ownership_passes_only_to_a_later_epoch_of_the_same_log() -> Result<()> {
     let fixture = Fixture::create().await?;
-    let claim = async |hosts: [&str; 3], id, epochs: &[u64]| {
-        let claimant = build_claimant(&fixture, &hosts, id);
-        fixture.archive.claim_ownership(&claimant, &build_lineage(epochs)).await
-    };
-    claim(["a", "b", "c"], 2, &[7]).await?;
-    assert_error(claim(["x", "y", "z"], 0, &[7, 8]).await, "the log replicas at a:1, b:1, c:1");
-    claim(["x", "b", "c"], 0, &[7]).await?;
-    claim(["x", "y", "c"], 1, &[7]).await?;
-    claim(["x", "y", "z"], 2, &[7]).await?;
-    claim(["x", "y", "z"], 0, &[7, 8]).await?;
-    assert_error(claim(["x", "y", "z"], 1, &[7]).await, "belongs to another log");
-    Ok(())
-}
-
-#[tokio::test]
-async fn copy_that_shares_a_minority_of_addresses_is_refused() -> Result<()> {
-    let (fixture, lineage) = (Fixture::create().await?, build_lineage(&[7]));
-    let [original, copy] =
-        [["a", "b", "c"], ["x", "y", "c"]].map(|hosts| build_claimant(&fixture, &hosts, 0));
-    fixture.archive.claim_ownership(&original, &lineage).await?;
-    assert_error(fixture.archive.claim_ownership(&copy, &lineage).await, "the log replicas at a:1");
+    let claim =
+        async |epochs: &[u64]| fixture.archive.claim_ownership(&build_lineage(epochs)).await;
+    claim(&[7]).await?;
+    claim(&[7, 8]).await?;
+    for epochs in [&[7][..], &[7, 9], &[9]] {
+        assert_error(claim(epochs).await, "belongs to another log, of epoch 8");
+    }
+    assert_eq!(fixture.archive.read_owner_epoch().await?, 8);
     Ok(())
 }
 
 #[tokio::test]
 async fn listed_owner_that_cannot_be_read_is_not_replaced() -> Result<()> {
     let (fixture, lineage) = (Fixture::create().await?, build_lineage(&[7]));
-    let [original, copy] = [["a"], ["x"]].map(|hosts| build_claimant(&fixture, &hosts, 0));
-    fixture.archive.claim_ownership(&original, &lineage).await?;
+    fixture.archive.claim_ownership(&lineage).await?;
     // The listing still names generation 1, whose object is then not found.
     let path = &fixture.list_files("owners")[0];
     fs::rename(path, path.with_file_name("1"))?;
-    assert_error(fixture.archive.claim_ownership(&copy, &lineage).await, "is missing");
+    assert_error(fixture.archive.claim_ownership(&build_lineage(&[9])).await, "is missing");
     Ok(())
 }
 

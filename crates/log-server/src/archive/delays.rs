@@ -9,8 +9,8 @@ use surgepage_protocol::control::log::GetReplicaStatus;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::ownership::call_peer;
 use crate::LogHandle;
+use crate::handle::query_peer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -49,9 +49,9 @@ pub(super) async fn record_backlog_delay(
     let own_overdue = saved.min(link.status.borrow().overdue.unwrap_or(saved));
     // Log of unknown age counts as overdue, unless a peer has seen it being saved.
     let mut end = own_overdue;
-    for &peer in handle.0.peer_addresses.keys() {
+    for &peer in &handle.0.peer_ids {
         if end > archived.max(known_overdue)
-            && let Some(status) = call_peer(handle, peer, &GetReplicaStatus {}).await
+            && let Some(status) = query_peer(handle, peer, &GetReplicaStatus {}).await
             && status.is_current
             && status.saved >= own_overdue
             && let Some(overdue) = status.archive.and_then(|archive| archive.overdue)

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use super::object_directory::{METADATA_DIRECTORY, ObjectDirectory, compute_free_bytes};
 use crate::LogHandle;
+use crate::archive_link::MetadataCopyStatus;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How often an unchanged copy is checked for missing files, and a failed one is repeated.
@@ -27,13 +28,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 /// A reply has two digits for each byte. A client reads a larger object from the archive.
 const MAX_SERVED_BYTES: usize = MAX_BODY_BYTES / 2 - 1024;
-
-#[derive(Default)]
-pub(crate) struct MetadataCopyStatus {
-    /// The newest snapshot of the record at the last attempt that has ended.
-    pub attempted_snapshot: Option<String>,
-    error: Option<String>,
-}
 
 /// Returns a warning if the loss of the archive would leave this replica without usable metadata.
 pub(crate) fn find_metadata_warning(handle: &LogHandle) -> Option<Warning> {

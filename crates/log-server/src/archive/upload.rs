@@ -9,26 +9,20 @@ use std::time::{Duration, Instant, SystemTime};
 
 use surgepage_archive::{Archive, ArchiveError, LogUploader, SEGMENT_BYTES, SegmentStamp};
 use surgepage_format::Position;
-use surgepage_log::Replica;
+use surgepage_log::{ArchiveEvent, Replica};
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::delays::record_backlog_delay;
+use super::health::{replace_error, report_event};
 use super::mirror::Mirror;
-use super::ownership::{
-    apply_claim, record_conflict, record_ownership, report_log_end, wait_for_conflict,
-};
-use super::update_health;
-use super::verify::{OwnedArchive, UploadError, fill_segment, get_lineage};
+use super::verify::{OwnedArchive, UploadError, check_owner, fill_segment, get_lineage};
 use crate::LogHandle;
 use crate::import_record::record_import;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// A claim's announcement waits for a report of the log's end, and must not time out.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long each replica waits for the one before it in the upload order.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
@@ -41,36 +35,45 @@ const IDENTITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
     let link = &handle.0.archive;
-    let mut announcements = link.announcements.lock().await;
     loop {
         let error = tokio::select! {
-            biased;
-            Some((request, result_sender)) = announcements.recv() => {
-                let _ = result_sender.send(apply_claim(handle, request));
-                continue;
-            }
-            error = wait_for_conflict(handle) => error,
+            error = wait_for_other_owner(handle) => error,
             Err(error) = upload_until_error(handle, upload_interval) => error,
         };
-        if error.is_conflict() {
-            // The next attempt repeats a failed write.
-            let _ = record_conflict(handle, error.to_string());
-            let _ = timeout(REPORT_TIMEOUT, report_log_end(handle)).await;
-        } else if matches!(error, UploadError::Unconfirmed(_)) {
-            let _ = timeout(REPORT_TIMEOUT, report_log_end(handle)).await;
-        } else if matches!(
-            error,
-            UploadError::LostLog(_) | UploadError::Archive(ArchiveError::NotCreated { .. })
-        ) {
-            // The next check may find that archived log must be uploaded again.
-            handle.set_archived(handle.get_config().start_position);
-        }
-        update_health(handle, |health| {
-            if health.error.replace(error.to_string()).is_none() {
-                tracing::warn!(%error, "archiving has stopped, so the log is not trimmed");
+        match error {
+            UploadError::NewEpoch => continue,
+            UploadError::Diverged(_) | UploadError::LateImport | UploadError::OtherOwner => {
+                handle.set_archived(handle.get_config().start_position);
+                link.verified.send_replace(None);
+                link.status.send_modify(|status| status.archive_id = None);
+                // The gate decides whether the log can still receive the owner's epoch.
+                if !matches!(error, UploadError::OtherOwner) {
+                    report_event(handle, ArchiveEvent::Conflict(error.to_string()));
+                }
             }
-        });
+            // The next check may find that archived log must be uploaded again.
+            UploadError::LostLog(_) | UploadError::Archive(ArchiveError::NotCreated { .. }) => {
+                handle.set_archived(handle.get_config().start_position)
+            }
+            _ => {}
+        }
+        if replace_error(handle, Some(error.to_string())).is_none() {
+            tracing::warn!(%error, "archiving has stopped, so the log is not trimmed");
+        }
         sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Returns once the archive has another owner, however busy the uploads are.
+async fn wait_for_other_owner(handle: &LogHandle) -> UploadError {
+    loop {
+        sleep(IDLE_CHECK_INTERVAL).await;
+        let verified = handle.0.archive.verified.borrow().clone();
+        if let Some((archive, _)) = verified
+            && let Err(error @ UploadError::OtherOwner) = check_owner(handle, &archive).await
+        {
+            return error;
+        }
     }
 }
 
@@ -83,18 +86,19 @@ async fn upload_until_error(
     // A new log serves only once it has the mirror.
     let mut mirror = Mirror::new(handle);
     mirror.update(&owned.archive).await;
-    record_ownership(handle, &owned.archive, &owned.claimant);
     link.verified.send_replace(Some((owned.archive.clone(), Handle::current())));
     link.status.send_modify(|status| {
         (status.archive_id, status.archived) = (Some(owned.archive.get_id()), owned.archived)
     });
     handle.set_archived(owned.archived);
+    owned.report_ownership();
     let saved_position = handle.watch_saved_position();
     // When unarchived log was first seen, and when its upload became due.
     let (mut pending_since, mut due_since) = (Instant::now(), None);
     let (mut check_time, mut is_uploader) = (Instant::now(), false);
     loop {
         link.record_step();
+        owned.check_epoch()?;
         let archived = owned.archived;
         let backlog_bytes = saved_position.borrow().bytes_since(archived);
         if backlog_bytes == 0 {
@@ -104,10 +108,11 @@ async fn upload_until_error(
         let has_failed = link.status.borrow().error.is_some();
         let is_old = has_failed || pending_since.elapsed() >= upload_interval;
         let is_due = backlog_bytes >= if is_old { 1 } else { SEGMENT_BYTES };
-        if is_due || check_time.elapsed() >= IDLE_CHECK_INTERVAL {
+        if is_due || !owned.is_owner || check_time.elapsed() >= IDLE_CHECK_INTERVAL {
             owned.check_ownership().await?;
             owned.verify_new_segments().await?;
             mirror.update(&owned.archive).await;
+            owned.report_ownership();
             check_time = Instant::now();
         }
         if is_due {
@@ -191,9 +196,7 @@ fn record_progress(handle: &LogHandle, archived: Position) {
     handle.set_archived(archived);
     link.status.send_modify(|status| status.archived = archived);
     link.record_step();
-    update_health(handle, |health| {
-        if health.error.take().is_some() {
-            tracing::info!(%archived, "archiving has resumed");
-        }
-    });
+    if replace_error(handle, None).is_some() {
+        tracing::info!(%archived, "archiving has resumed");
+    }
 }

@@ -2,20 +2,17 @@
 
 use std::time::Duration;
 
-use surgepage_archive::{
-    Archive, ArchiveError, Claimant, LogChecksums, SegmentBuilder, StoredSegment,
-};
+use surgepage_archive::{Archive, ArchiveError, LogChecksums, SegmentBuilder, StoredSegment};
 use surgepage_format::Position;
-use surgepage_log::Replica;
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{ReadError, ReadStart};
+use surgepage_log::{ArchiveEvent, OTHER_OWNER_CAUSE, Replica};
 use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use tokio::time::sleep;
 
-use super::ownership::{check_import, create_claimant};
-use super::update_health;
+use super::health::report_event;
 use crate::LogHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -48,51 +45,49 @@ pub(super) enum UploadError {
          empty directory, or configure this log's own archive"
     )]
     LateImport,
-    /// The archive does not know this replica, but a node that has not answered yet may confirm it.
-    #[error("no other node has confirmed this replica yet, and {0}")]
-    Unconfirmed(ArchiveError),
-}
-
-impl UploadError {
-    /// Returns whether the archive is known to belong to another log.
-    pub fn is_conflict(&self) -> bool {
-        use ArchiveError::{OtherLog, OtherReplicas};
-        matches!(
-            self,
-            Self::Diverged(_)
-                | Self::LateImport
-                | Self::Archive(OtherLog { .. } | OtherReplicas { .. })
-        )
-    }
+    #[error("{OTHER_OWNER_CAUSE}")]
+    OtherOwner,
+    #[error("a new epoch has begun, whose log must be compared with the archive")]
+    NewEpoch,
 }
 
 /// An archive that this replica's log owns.
 pub(super) struct OwnedArchive<'a> {
     handle: &'a LogHandle,
-    pub claimant: Claimant,
-    /// Whether this process has recorded its epoch and location. No upload precedes that.
-    has_claimed: bool,
+    /// The epoch whose log is compared with the archive.
+    epoch: u64,
+    /// Whether that epoch is recorded as the owner. No upload precedes that.
+    pub is_owner: bool,
     pub archive: Archive,
     /// The end of the archived log that is known to equal the replica's.
     pub archived: Position,
 }
 
 impl<'a> OwnedArchive<'a> {
-    /// Opens the archive, checks that it holds this replica's log, and claims it.
+    /// Opens the archive, checks that it holds this replica's log, and makes its epoch the owner.
     pub async fn open(handle: &'a LogHandle) -> Result<Self, UploadError> {
         let archive = open_or_create_archive(handle).await?;
         let last_end = archive.find_last_segment_end().await?;
-        update_health(handle, |health| health.archive_end = last_end);
+        report_event(handle, ArchiveEvent::End(last_end));
+        report_event(handle, ArchiveEvent::Owner(archive.read_owner_epoch().await?));
         // A replica that is catching up may not know the owner's epoch yet.
         while get_lineage(handle).get_epoch() == ANY_EPOCH || !may_use_log(&handle.get_status()) {
             wait_for_log(handle).await;
         }
-        let claimant = create_claimant(handle, &archive).await?;
-        if last_end <= handle.get_config().start_position {
-            check_import(handle, &archive).await?;
+        let epoch = get_lineage(handle).get_epoch();
+        let owner_epoch = check_owner(handle, &archive).await?;
+        // The page servers would never load pages that were imported after they had begun.
+        if owner_epoch == ANY_EPOCH
+            && last_end <= handle.get_config().start_position
+            && archive.is_import_with_owner_history()
+            && handle.inspect_replica(|replica| {
+                replica.get_gate_record().served_epoch != ANY_EPOCH || !replica.is_log_unused()
+            })
+        {
+            return Err(UploadError::LateImport);
         }
         let archived = handle.get_status().trimmed.max(archive.read_log_start().await?);
-        let mut owned = Self { handle, claimant, has_claimed: false, archive, archived };
+        let mut owned = Self { handle, epoch, is_owner: owner_epoch == epoch, archive, archived };
         owned.wait_until_saved(last_end).await?;
         let trimmed = handle.get_status().trimmed;
         if trimmed > last_end && trimmed > owned.archive.find_last_segment_end().await? {
@@ -100,39 +95,59 @@ impl<'a> OwnedArchive<'a> {
         }
         owned.archived = trimmed.max(owned.archive.read_log_start().await?);
         owned.verify_new_segments().await?;
-        match owned.claim_ownership().await {
-            Err(error) if error.is_conflict() || handle.inspect_replica(Replica::is_log_unused) => {
-                Err(error)
+        if !owned.is_owner {
+            // A full archive refuses the write, which must not keep retention from freeing space.
+            // The next check of the ownership repeats it.
+            match owned.claim_ownership().await {
+                Err(UploadError::Archive(error)) if owner_epoch != ANY_EPOCH => {
+                    tracing::warn!(%error, "cannot change the archive's owner")
+                }
+                result => result?,
             }
-            // Only the recorded owner outweighs an earlier conflict.
-            Err(error) if handle.0.archive.has_conflict() => Err(error),
-            // A full archive refuses the claim, which must not keep retention from freeing space.
-            _ => Ok(owned),
+        }
+        Ok(owned)
+    }
+
+    /// Fails once the log's epoch is no longer the compared one.
+    pub fn check_epoch(&self) -> Result<(), UploadError> {
+        let epoch = self.handle.inspect_replica(Replica::get_epoch);
+        (epoch == self.epoch).then_some(()).ok_or(UploadError::NewEpoch)
+    }
+
+    /// Lets the replica serve, if its epoch owns the archive.
+    pub fn report_ownership(&self) {
+        if self.is_owner {
+            report_event(self.handle, ArchiveEvent::Verified(self.epoch));
         }
     }
 
     async fn claim_ownership(&mut self) -> Result<(), UploadError> {
-        self.archive.claim_ownership(&self.claimant, &get_lineage(self.handle)).await?;
-        // The owner now has this process's directory, which stays valid when its peers move.
-        (self.has_claimed, self.claimant.is_relocated) = (true, false);
+        let lineage = get_lineage(self.handle);
+        self.check_epoch()?;
+        self.archive.claim_ownership(&lineage).await?;
+        self.is_owner = true;
         Ok(())
     }
 
     /// Checks that the archive is the same one, is still this log's, and still reaches `archived`.
     pub async fn check_ownership(&mut self) -> Result<(), UploadError> {
-        let (archive, lineage) = (&self.archive, get_lineage(self.handle));
+        let archive = &self.archive;
         archive.check_identity().await?;
-        let (is_recorded, last_segments) = tokio::try_join!(
-            archive.check_owner(&self.claimant, &lineage),
-            archive.list_next_segments(Position(self.archived.0.saturating_sub(1))),
-        )?;
-        if !is_recorded || !self.has_claimed {
+        let last_position = Position(self.archived.0.saturating_sub(1));
+        let (owner_epoch, last_segments) =
+            tokio::try_join!(check_owner(self.handle, archive), async {
+                Ok(archive.list_next_segments(last_position).await?)
+            },)?;
+        if owner_epoch != self.epoch {
             self.claim_ownership().await?;
         }
+        self.is_owner = true;
         let cluster_version = self.handle.inspect_replica(Replica::get_cluster_version);
         if cluster_version.is_at_least(ProtocolVersion::V0_3)
             && !self.archive.get_lineage().await?.names_origins
         {
+            // This records the recoveries before the upgrade, in a form that release 0.2.0 cannot read.
+            self.claim_ownership().await?;
             self.archive.enable_origin_names().await?;
         }
         if last_segments.is_empty() {
@@ -227,6 +242,14 @@ impl<'a> OwnedArchive<'a> {
         let is_equal = own_segment == archived_segment && own_segment.get_end() == range.end;
         is_equal.then_some(()).ok_or(UploadError::Diverged(range.end))
     }
+}
+
+/// Reports the archive's owner to the replica, and returns it if it is an epoch of this log or none.
+pub(super) async fn check_owner(handle: &LogHandle, archive: &Archive) -> Result<u64, UploadError> {
+    let owner_epoch = archive.read_owner_epoch().await?;
+    report_event(handle, ArchiveEvent::Owner(owner_epoch));
+    let is_known = get_lineage(handle).includes_epoch(owner_epoch);
+    is_known.then_some(owner_epoch).ok_or(UploadError::OtherOwner)
 }
 
 /// Only the leader of a log that never had a writer creates the archive. For any other log, a

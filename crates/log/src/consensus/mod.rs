@@ -93,6 +93,8 @@ pub(crate) struct Consensus {
     /// Whether a majority of proven disks voted in the last election that this replica won.
     pub has_proven_voters: bool,
     pub log_creation: LogCreation,
+    /// Whether the replica takes no message and starts no election.
+    is_suspended: bool,
     now: Duration,
     election_deadline: Duration,
     /// How many votes this replica has cast since it last knew a leader.
@@ -134,6 +136,7 @@ impl Consensus {
             is_stopping: false,
             has_proven_voters: false,
             log_creation: LogCreation::Allowed,
+            is_suspended: false,
             now: Duration::ZERO,
             election_deadline: Duration::ZERO,
             vote_count: 0,
@@ -190,14 +193,14 @@ impl Consensus {
     pub fn handle_tick(&mut self) {
         if self.is_leader() {
             self.check_leadership();
-        } else if self.now >= self.election_deadline {
+        } else if self.now >= self.election_deadline && !self.is_suspended {
             self.start_election(true);
         }
     }
 
     pub fn handle_message(&mut self, message: Message) {
         let Message { sender, incarnation, term, trust, body, proofs } = message;
-        if !self.peer_ids.contains(&sender) {
+        if self.is_suspended || !self.peer_ids.contains(&sender) {
             return;
         }
         self.peer_incarnations.insert(sender, incarnation);
@@ -248,6 +251,25 @@ impl Consensus {
         self.join_recovery(self.vote.term);
         let proof = DiskProof { term: self.vote.term, index: 0, incarnation: self.incarnation };
         self.save_vote(VoteRecord { trust: DiskTrust::Proven, proof, ..self.vote });
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended
+    }
+
+    /// Ends or resumes this replica's part in elections and replication.
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.is_suspended = is_suspended;
+        if is_suspended {
+            self.become_leaderless();
+            self.outbox.clear();
+            self.last_current_time = None;
+        }
+    }
+
+    /// Makes the disk count in no quorum until it is proven again.
+    pub fn distrust_disk(&mut self) {
+        self.save_vote(VoteRecord { trust: DiskTrust::Stale, ..self.vote });
     }
 
     /// Counts votes and advances the commit index, after messages or completed writes.

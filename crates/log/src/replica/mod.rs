@@ -2,9 +2,9 @@
 //!
 //! Call [`Replica::poll_output`] after each group of inputs.
 
+mod gate;
 mod health;
 mod log_creation;
-mod relocation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +12,16 @@ use std::time::Duration;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::control::log::{DiskTrust, LeaderStatistics, ReplicaStatus};
-use surgepage_protocol::control::problem::{Impact, Problem, Warning};
+use surgepage_protocol::control::problem::{Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin, get_term_sequence};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
 
 pub use self::log_creation::LogCreation;
-pub(crate) use self::relocation::find_configured_address;
 use crate::consensus::{Consensus, follows_recovery};
 use crate::entry::Entry;
+use crate::gate::Gate;
 use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
 use crate::output::Output;
 use crate::service::{LeaderService, OversizedBatch, SavedHistory};
@@ -51,18 +51,14 @@ pub struct Replica {
     service: Option<LeaderService>,
     /// The processes whose messages count. The shell tells it which one each address leads to.
     pub peer_processes: PeerProcesses,
-    /// Whether the log may be a copy of another cluster's. The replica then gives out only a shard
-    /// map with the configured addresses, and proposes one when it is elected.
-    pub is_relocated: bool,
-    /// Whether nothing shows yet that the log is no copy. The replica then gives out only a shard map
-    /// with the configured addresses.
-    pub is_location_unconfirmed: bool,
+    pub(crate) gate: Gate,
+    /// The replies that wait for the gate.
+    held_replies: Vec<(RequestToken, Reply)>,
     saved_history: SavedHistory,
     leader_observer: LeaderObserver,
     handover: HandoverPolicy,
     handover_count: u64,
     archived: Position,
-    archive_problem: Option<Problem>,
     /// See [`Self::offer_shard_map`]. It has version 0 without an offer.
     offered_map: ShardMap,
     /// The time during which this replica slowed writers in its earlier terms.
@@ -80,17 +76,16 @@ impl Replica {
         recovered: RecoveredLog,
         seed: u64,
     ) -> Self {
-        Self {
+        let mut replica = Self {
+            gate: Gate::new(&config, id),
             consensus: Consensus::new(&config, id, limits, recovered, seed),
             archived: config.start_position,
             config,
             format,
             limits,
             service: None,
-            archive_problem: None,
             peer_processes: PeerProcesses::default(),
-            is_relocated: false,
-            is_location_unconfirmed: false,
+            held_replies: Vec::new(),
             offered_map: ShardMap::default(),
             saved_history: SavedHistory::default(),
             leader_observer: LeaderObserver::default(),
@@ -98,7 +93,9 @@ impl Replica {
             handover_count: 0,
             earlier_pushback_time: Duration::ZERO,
             replies: Vec::new(),
-        }
+        };
+        replica.start_gate();
+        replica
     }
 
     /// Sets the time of the inputs that follow.
@@ -110,6 +107,7 @@ impl Replica {
     pub fn handle_tick(&mut self) -> Option<HandoverCause> {
         self.consensus.handle_tick();
         self.update_service();
+        self.shorten_epoch_lease();
         let (now, commit) = (self.consensus.get_time(), self.get_log().get_commit());
         self.saved_history.add_sample(now, commit.position, self.config.history);
         let leader_term = self.consensus.get_leader().map(|_| self.consensus.get_vote().term);
@@ -146,10 +144,13 @@ impl Replica {
     /// Raft never compares committed entries, and those of two epochs can differ. So a replica
     /// follows an unknown epoch only if it took part in a forced recovery, as its term shows.
     pub fn accepts_peer_epoch(&self, peer_epoch: u64) -> bool {
-        let (lineage, term) =
-            (self.get_log().get_state().get_lineage(), self.consensus.get_vote().term);
-        lineage.includes_epoch(peer_epoch)
-            || lineage.get_epoch_start().is_none_or(|first| follows_recovery(term, first.term))
+        self.get_log().get_state().get_lineage().includes_epoch(peer_epoch)
+            || self.may_follow_new_epoch()
+    }
+
+    fn may_follow_new_epoch(&self) -> bool {
+        let epoch_start = self.get_log().get_state().get_lineage().get_epoch_start();
+        epoch_start.is_none_or(|first| follows_recovery(self.consensus.get_vote().term, first.term))
     }
 
     /// Returns [`Self::accepts_peer_epoch`], and records a refused sender as a problem.
@@ -179,8 +180,8 @@ impl Replica {
 
     /// Takes a request. Its reply appears in [`Output::replies`] with `token`.
     pub fn handle_request(&mut self, token: RequestToken, request: Request) {
-        if !matches!(request, Request::ReportProgress(_))
-            && let Err(error) = self.check_archive()
+        if !matches!(request, Request::ReportProgress(_) | Request::MoveReplica(_))
+            && let Err(error) = self.check_serving()
         {
             return self.replies.push((token, Err(error)));
         }
@@ -211,18 +212,20 @@ impl Replica {
 
     /// Appends everything that is due to `output`.
     pub fn poll_output(&mut self, output: &mut Output) {
-        output.replies.append(&mut self.replies);
-        let is_fenced = self.check_archive().is_err();
+        let is_fenced = !self.gate.verdict.accepts_requests();
         if let Some(service) = &mut self.service {
-            service.poll_replies(&mut self.consensus, is_fenced, &mut output.replies);
+            service.poll_replies(&mut self.consensus, is_fenced, &mut self.replies);
         }
+        self.poll_gate(output);
         self.consensus.poll_output(output);
     }
 
     /// Returns when [`Self::poll_output`] has more to do without any input, if before the next tick.
     pub fn get_next_poll_time(&self) -> Option<Duration> {
-        self.check_archive().ok()?;
-        self.service.as_ref()?.get_next_poll_time(&self.consensus)
+        self.service
+            .as_ref()
+            .filter(|_| self.gate.verdict.accepts_requests())?
+            .get_next_poll_time(&self.consensus)
     }
 
     /// Sets the result of [`crate::storage::LogStorage::reserve_space`].
@@ -233,19 +236,6 @@ impl Replica {
     /// Sets the position up to which the archive holds the log.
     pub fn set_archived(&mut self, archived: Position) {
         self.archived = archived;
-    }
-
-    /// Sets the archive's problem. Above [`Impact::Degraded`], the log may not be the archived one,
-    /// so the replica refuses clients and subscribers.
-    pub fn set_archive_problem(&mut self, problem: Option<Problem>) {
-        self.archive_problem = problem;
-    }
-
-    /// Returns an error while the archive's problem keeps the replica from serving.
-    pub fn check_archive(&self) -> Result<(), ServiceError> {
-        let problem = self.archive_problem.as_ref();
-        (problem.filter(|problem| problem.impact > Impact::Degraded))
-            .map_or(Ok(()), |problem| Err(ServiceError::unavailable(&problem.cause)))
     }
 
     /// Returns whether no writer was ever opened in this replica's log.
@@ -308,9 +298,17 @@ impl Replica {
         self.consensus.is_leader()
     }
 
+    /// Returns how the disk counts. That of a misplaced replica may be any copy.
+    fn get_disk_trust(&self) -> DiskTrust {
+        match self.consensus.is_suspended() {
+            true => DiskTrust::Stale,
+            false => self.get_log().get_durable_vote().trust,
+        }
+    }
+
     /// Returns an error until the replica has proof that its disk is current.
     pub fn check_proven(&self) -> Result<(), ServiceError> {
-        if self.get_log().get_durable_vote().trust == DiskTrust::Proven {
+        if self.get_disk_trust() == DiskTrust::Proven {
             return Ok(());
         }
         Err(ServiceError::unavailable(format!("log replica {} is recovering", self.consensus.id)))
@@ -333,7 +331,7 @@ impl Replica {
         start: Position,
     ) -> Result<Lineage, ServiceError> {
         self.check_proven()?;
-        self.check_archive()?;
+        self.check_serving()?;
         let lineage = self.get_log().get_state().get_lineage();
         let unknown_origin = origin.filter(|origin| !lineage.contains_history(start, *origin));
         match (lineage.get_newest_origin(), unknown_origin) {
@@ -367,15 +365,12 @@ impl Replica {
     /// Returns the committed shard map.
     pub fn get_shard_map(&self) -> Result<EncodedShardMap, ServiceError> {
         self.check_proven()?;
-        self.check_archive()?;
+        self.check_serving()?;
         let map = self.get_log().get_state().get_shard_map();
         if map.get_id().version == 0 {
             return Err(ServiceError::unavailable("no shard map is known to be committed yet"));
         }
-        match self.find_relocation_problem() {
-            Some(problem) => Err(ServiceError::unavailable(problem.cause)),
-            None => Ok(map.clone()),
-        }
+        Ok(map.clone())
     }
 
     /// Returns whether every replica can read a compact shard map.
@@ -442,8 +437,8 @@ impl Replica {
             id: self.consensus.id,
             cluster_version: self.get_cluster_version(),
             leader: self.consensus.get_leader(),
-            is_recovering: vote.trust != DiskTrust::Proven,
-            disk_trust: vote.trust,
+            is_recovering: self.get_disk_trust() != DiskTrust::Proven,
+            disk_trust: self.get_disk_trust(),
             is_current: self.is_current(),
             term: vote.term,
             last_term: log.get_end().term,
@@ -483,8 +478,7 @@ impl Replica {
 
     fn list_problems(&self) -> Vec<Problem> {
         let mut problems = self.peer_processes.list_problems(self.consensus.get_time());
-        problems.extend(self.archive_problem.clone());
-        problems.extend(self.find_relocation_problem());
+        problems.extend(self.gate.find_problem(self.is_leader()));
         if let Some(service) = &self.service {
             problems.extend(service.list_problems(self.consensus.get_time()));
             problems.extend(self.list_follower_problems());
@@ -510,9 +504,7 @@ impl Replica {
                 allows_compact_map,
                 &mut self.consensus,
             ));
-            if self.is_relocated {
-                service.propose_configured_addresses(allows_compact_map);
-            }
+            service.record_moves(&self.gate.record.replicas);
             let now = self.consensus.get_time();
             service.set_earlier_log_rate(self.saved_history.compute_earlier_rate(now));
         }

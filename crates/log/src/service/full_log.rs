@@ -64,7 +64,7 @@ impl LeaderService {
             | Request::ListLeases
             | Request::ListClients => Ok(()),
             // Without an archive, only a move can end the wait for a lost page server.
-            Request::ReplaceShardMap(_) => Ok(()),
+            Request::ReplaceShardMap(_) | Request::MoveReplica(_) => Ok(()),
             Request::Change { request, .. } => self.check_control_reserve(request, consensus),
             _ => Err(ServiceError::unavailable(
                 "the log's disks are full, and so is their reserve for control entries",

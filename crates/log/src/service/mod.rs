@@ -14,6 +14,7 @@ mod oversized_batches;
 mod problems;
 mod proposer;
 mod rejected_reports;
+mod replica_moves;
 mod reports;
 mod retention;
 mod sessions;
@@ -57,8 +58,7 @@ use self::writer_shares::WriterShares;
 use crate::annotations::Annotation;
 use crate::consensus::{Consensus, follows_recovery};
 use crate::entry::ControlCommand;
-use crate::replica::find_configured_address;
-use crate::{EncodedShardMap, Limits, Reply, Request, RequestToken, Response};
+use crate::{EncodedShardMap, Limits, ReplicaTable, Reply, Request, RequestToken, Response};
 
 /// How often the horizon and the trim position advance.
 const RETENTION_INTERVAL: Duration = Duration::from_millis(100);
@@ -76,6 +76,8 @@ pub(crate) struct LeaderService {
     pub term: u64,
     epoch: u64,
     config: Arc<ClusterConfig>,
+    /// The replica's table, which also has the addresses that never changed.
+    replica_table: ReplicaTable,
     proposer: Proposer,
     admission: AppendAdmission,
     sessions: SessionTracker,
@@ -171,6 +173,7 @@ impl LeaderService {
             term: consensus.get_vote().term,
             epoch,
             config,
+            replica_table: ReplicaTable::default(),
             proposer,
             admission: AppendAdmission::new(
                 format,
@@ -195,21 +198,6 @@ impl LeaderService {
             divergence_proof_index: None,
             lost_append: None,
             ignored_workers: RejectedReports::default(),
-        }
-    }
-
-    /// Gives each page server of the shard map its address in the configuration, if it has one.
-    pub fn propose_configured_addresses(&mut self, allows_compact_map: bool) {
-        let previous_map = self.proposer.state.get_shard_map().decode_logged_map();
-        let mut map = ShardMap { version: previous_map.version + 1, ..previous_map.clone() };
-        for server in &mut map.servers {
-            if let Some(address) = find_configured_address(&self.config, server.id) {
-                address.clone_into(&mut server.address);
-            }
-        }
-        if map.servers != previous_map.servers {
-            let map = EncodedShardMap::new(&map, allows_compact_map);
-            self.proposer.propose_control(ControlCommand::SetShardMap(map));
         }
     }
 
@@ -351,6 +339,7 @@ impl LeaderService {
                 Ok(Response::Metadata(self.proposer.state.get_metadata().cloned().map(Box::new)))
             }
             Request::ListClients => return Some(Ok(Response::Clients(self.list_clients()))),
+            Request::MoveReplica(request) => self.move_replica(request).map(Response::MovedReplica),
             Request::ReplaceShardMap(map) => self.replace_shard_map(map),
         };
         self.proposer.reply_after_commit(token, reply);
@@ -451,7 +440,6 @@ impl LeaderService {
         let commit_index = consensus.log.get_commit().index;
         self.divergence_proof_index.take_if(|index| *index <= commit_index);
         self.proposer.commit_latency.record_commit(consensus.get_time(), commit_index);
-        // A claim of the archive relies on the log's end at the time of the fence.
         if self.is_active(consensus) && !is_fenced {
             self.admission.admit_appends(&mut self.proposer, consensus);
         }

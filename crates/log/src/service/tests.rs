@@ -21,7 +21,7 @@ use surgepage_protocol::{LeaseId, ReplicaId, ServerId, WorkerId};
 
 use super::*;
 use crate::storage::RecoveredLog;
-use crate::{LogState, Output, Replica, TICK_INTERVAL};
+use crate::{ArchiveEvent, LogState, Output, Replica, TICK_INTERVAL};
 
 const TOKEN: RequestToken = RequestToken(0);
 const START_TIME: Duration = Duration::from_millis(1200);
@@ -61,7 +61,16 @@ fn recover_replica_with_format(
         segment_start: None,
     };
     edit_log(&mut recovered);
-    Replica::new(config.into(), ReplicaId(id), format, Limits::default(), recovered, 1 + id as u64)
+    let mut replica = Replica::new(
+        config.into(),
+        ReplicaId(id),
+        format,
+        Limits::default(),
+        recovered,
+        1 + id as u64,
+    );
+    replica.gate.lease_duration = Duration::ZERO;
+    replica
 }
 
 fn create_append(reply: Reply) -> Append {
@@ -326,10 +335,11 @@ fn resent_sequence_number_gets_a_true_reply() {
 fn waiting_append_is_not_saved_while_the_archive_has_another_owner() {
     let (mut replica, append) = start_leader();
     replica.handle_request(TOKEN, Request::Append(append));
-    replica.set_archive_problem(Some(Problem::new("archive_diverged", Impact::Diverged, "claim")));
+    replica.gate.has_archive = true;
+    replica.handle_archive_event(ArchiveEvent::Conflict("another log".to_owned()));
     run_until_idle(&mut replica);
     assert_eq!(replica.get_status().log_end, Position(0));
-    replica.set_archive_problem(None);
+    replica.handle_archive_event(ArchiveEvent::Verified(replica.get_epoch()));
     assert!(matches!(run_until_idle(&mut replica)[..], [(TOKEN, Ok(Response::Appended(_)))]));
 }
 

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use surgepage_disk::get_process_usage;
 use surgepage_protocol::ServiceError;
-use surgepage_protocol::control::discovery::{GetLogView, LogView};
-use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
+use surgepage_protocol::control::discovery::{AnnounceReplicaMoves, GetLogView, LogView};
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::page_server::{
     FindIndexedPages, GetServerStatus, GetStoredShardMap, ServerStatus, StartStoreComparison,
@@ -69,14 +68,13 @@ pub(super) async fn answer_control_request(
             let view = LogView { moved_replicas, ..LogView::default() };
             responder.respond(async |GetLogView {}| Ok(view)).await
         }
-        SetReplicaAddress::METHOD => {
-            responder.respond(|request| server.client.set_replica_address(request)).await
-        }
-        ProbeReplicaMove::METHOD => {
-            let find_refusal = async |ProbeReplicaMove(request)| {
-                Ok(server.client.check_old_replica_stopped(&request).await.err())
+        AnnounceReplicaMoves::METHOD => {
+            let store_moves = async |AnnounceReplicaMoves { moved_replicas }| {
+                server.client.store_moved_replicas(&moved_replicas).await.map_err(|error| {
+                    ServiceError::unavailable(format!("cannot store the addresses: {error}"))
+                })
             };
-            responder.respond(find_refusal).await
+            responder.respond(store_moves).await
         }
         InjectFault::METHOD => {
             responder.respond(async |request| inject_fault(&server.config, request)).await

@@ -105,10 +105,9 @@ fn parse_manifest_name<const N: usize>(name: &str) -> Option<ManifestName<N>> {
 
 #[cfg(test)]
 mod tests {
-    use surgepage_archive::{Archive, Claimant};
+    use surgepage_archive::Archive;
     use surgepage_config::{ArchiveConfig, ClusterConfig};
     use surgepage_postgres::WalIdentity;
-    use surgepage_protocol::ReplicaId;
     use tempfile::TempDir;
 
     use super::*;
@@ -129,7 +128,7 @@ mod tests {
 
     /// An archive that epoch 7 owns, with an import's snapshot at 10 and no archived log.
     struct Fixture {
-        directory: TempDir,
+        _directory: TempDir,
         config: ClusterConfig,
         store: MetadataStore,
     }
@@ -151,16 +150,16 @@ mod tests {
                 ..ClusterConfig::default()
             };
             Archive::open_or_create(&config).await?;
-            let fixture = Self { store: MetadataStore::open(&config).await?, directory, config };
+            let fixture =
+                Self { store: MetadataStore::open(&config).await?, _directory: directory, config };
             fixture.change_owner(&RECOVERED_TERMS[..1]).await?;
             fixture.store_manifests(10, None).await?;
             Ok(fixture)
         }
 
         async fn change_owner(&self, terms: &[(u64, u64, u64)]) -> anyhow::Result<()> {
-            let claimant = Claimant::new(&self.config, ReplicaId(0), self.directory.path())?;
             let archive = Archive::open(&self.config).await?;
-            Ok(archive.claim_ownership(&claimant, &create_lineage(terms)).await?)
+            Ok(archive.claim_ownership(&create_lineage(terms)).await?)
         }
 
         /// Stores a snapshot that names no primary, and an entry, at `position`.

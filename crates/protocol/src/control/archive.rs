@@ -8,8 +8,8 @@ use surgepage_format::Position;
 use uuid::Uuid;
 
 use super::define_method;
+use crate::ServerId;
 use crate::shard::ServerEntry;
-use crate::{ReplicaId, ServerId};
 
 /// Asks the log leader to change the set of page servers. Every change is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,54 +23,6 @@ pub enum ChangeServers {
     Remove(ServerId),
 }
 define_method!(ChangeServers, "change_servers", Admin, ());
-
-/// A replica that can reach its archive reads the owner at least this often.
-pub const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-
-/// Tells any replica of an `archive claim`. The reply means that it has stored the result.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AnnounceArchiveClaim {
-    /// The claimed archive.
-    pub archive_id: Uuid,
-    /// The claim's id for a replica of the new owner, or `None` for one that must stop serving.
-    pub claim_id: Option<Uuid>,
-    /// The addresses of the new owner's replicas.
-    pub owner_addresses: Vec<String>,
-}
-define_method!(AnnounceArchiveClaim, "announce_archive_claim", Admin, ());
-
-/// Asks a replica that owns its archive whether the address of `replica` leads to the caller.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ConfirmArchiveOwner {
-    /// The caller's id.
-    pub replica: ReplicaId,
-    /// The incarnation in the caller's status.
-    pub incarnation: Option<u64>,
-    /// The caller's archive.
-    pub archive_id: Uuid,
-}
-// The reply is the id of the cluster's last claim.
-define_method!(ConfirmArchiveOwner, "confirm_archive_owner", Node, Option<Uuid>);
-
-/// Like [`ConfirmArchiveOwner`], but neither replica needs to reach the archive. Earlier releases
-/// refuse the method as invalid.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct GetArchiveMembership {
-    /// The caller's id.
-    pub replica: ReplicaId,
-    /// The incarnation in the caller's status.
-    pub incarnation: Option<u64>,
-}
-define_method!(GetArchiveMembership, "get_archive_membership", Node, ArchiveMembership);
-
-/// What a replica of an archive's owner passes on to a peer that has moved or was replaced.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ArchiveMembership {
-    /// The archive.
-    pub archive_id: Uuid,
-    /// The id of the cluster's last claim.
-    pub claim_id: Option<Uuid>,
-}
 
 /// The redundancy of the shards, as the log leader sees it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -25,6 +25,8 @@ define_method!(GetLogView, "get_log_view", Reader, LogView);
 pub struct LogView {
     /// The epoch at the end of the replica's log, or [`crate::lineage::ANY_EPOCH`] if it is empty.
     pub epoch: u64,
+    /// The epoch with which that log began on empty disks. Release 0.2.0 states none.
+    pub first_epoch: u64,
     /// Whether the replica has proof that its disk is current.
     pub is_proven: bool,
     /// The version of the replica's newest shard map.
@@ -37,7 +39,7 @@ pub struct LogView {
     pub moved_replicas: Vec<MovedReplica>,
 }
 
-/// An address that an operator has given a log replica while the cluster ran.
+/// The address of a log replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MovedReplica {
     /// The replica's id.
@@ -47,3 +49,49 @@ pub struct MovedReplica {
     /// The highest version is the current address. That of `cluster.toml` has version 0.
     pub version: u64,
 }
+
+/// Asks any replica where it runs, and where it takes each replica to be.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetReplicaLocation {}
+define_method!(GetReplicaLocation, "get_replica_location", Admin, ReplicaLocation);
+
+/// A replica's process and its table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaLocation {
+    /// The replica's address in the configuration of this process.
+    pub address: String,
+    /// The random number that the process drew at its start.
+    pub incarnation: u64,
+    /// The address of every replica. The process takes part only if its own is `address`.
+    pub replicas: Vec<MovedReplica>,
+}
+
+/// Asks the leader to commit a new address for a replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveReplica {
+    /// The replica's id.
+    pub replica: ReplicaId,
+    /// Its new `host:port`.
+    pub address: String,
+    /// The version of the address that this replaces, so that a delayed copy undoes no later move.
+    pub previous_version: u64,
+}
+define_method!(MoveReplica, "move_replica", Admin, MovedReplica);
+
+/// Gives a replica the view of a peer, which has a move that the replica lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShareLogView {
+    /// The peer's id.
+    pub sender: ReplicaId,
+    /// The peer's view.
+    pub view: LogView,
+}
+define_method!(ShareLogView, "share_log_view", Node, ());
+
+/// Gives a page server the moves of a commit or a forced recovery.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceReplicaMoves {
+    /// The moves. The server keeps any later one.
+    pub moved_replicas: Vec<MovedReplica>,
+}
+define_method!(AnnounceReplicaMoves, "announce_replica_moves", Admin, ());

@@ -8,6 +8,7 @@ use surgepage_format::{Position, TailState};
 
 use super::archive::{ArchiveStatus, PlacementStatus};
 use super::clients::ClientCounters;
+use super::discovery::MovedReplica;
 use super::node::ProcessUsage;
 use super::overrides::TimedOverride;
 use super::problem::{Problem, Warning};
@@ -16,7 +17,7 @@ use super::statistics::LatencyHistogram;
 use super::{ControlRequest, define_method};
 use crate::lineage::{Lineage, Origin};
 use crate::shard::{ShardMap, ShardMapDelta, ShardMapId, ShardSet};
-use crate::{LeaseId, ProtocolVersion, ReplicaId, ServerId, ServiceError, WriterId};
+use crate::{LeaseId, ProtocolVersion, ReplicaId, ServerId, WriterId};
 
 /// Opens a writer session.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -187,10 +188,6 @@ pub struct ComputeLogChecksum {
     pub start: Position,
     /// The end of the last batch.
     pub end: Position,
-    /// Allows any range of the retained log, on disk or inside batches. The reply is then an error
-    /// instead of `None`, except from earlier releases, which ignore this field.
-    #[serde(default)]
-    pub is_byte_range: bool,
 }
 define_method!(ComputeLogChecksum, "compute_log_checksum", Admin, Option<u32>);
 
@@ -252,35 +249,6 @@ pub struct FetchEntry {
 }
 define_method!(FetchEntry, "fetch_entry", Node, LogPoint);
 
-/// Tells a running replica the new address of another replica.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SetReplicaAddress {
-    /// The replica that moved.
-    pub replica: ReplicaId,
-    /// Its new `host:port`.
-    pub address: String,
-    /// Orders the move among others. Earlier releases send none, and ignore it.
-    #[serde(default)]
-    pub versions: Option<MoveVersions>,
-}
-define_method!(SetReplicaAddress, "set_replica_address", Admin, ());
-
-/// Keeps a delayed copy of a [`SetReplicaAddress`] from undoing a later move.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct MoveVersions {
-    /// The highest version of the replica's address that the caller has seen. A node that has
-    /// another address with a higher version refuses the move.
-    pub previous: u64,
-    /// The version of the new address. A copy that reaches a node late gets no higher one there.
-    pub next: u64,
-}
-
-/// Gets the refusal that [`SetReplicaAddress`] would get, and changes nothing. Earlier releases
-/// refuse the method as invalid.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ProbeReplicaMove(pub SetReplicaAddress);
-define_method!(ProbeReplicaMove, "probe_replica_move", Admin, Option<ServiceError>);
-
 /// Gives a replica the shard map from which the next epoch continues, unless the log has a newer
 /// one. The map of a surviving log may name copies that have since been dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -291,13 +259,16 @@ pub struct OfferShardMap {
 define_method!(OfferShardMap, "offer_shard_map", Admin, ());
 
 /// Lets a replica follow the epoch that [`ForceTrust`] on other replicas begins.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinRecovery {
     /// The highest term of any replica.
     pub highest_term: u64,
     /// As [`ForceTrust::last_term`].
     #[serde(default)]
     pub last_term: Option<u64>,
+    /// The addresses of the replicas in that epoch.
+    #[serde(default)]
+    pub replicas: Vec<MovedReplica>,
 }
 define_method!(JoinRecovery, "join_recovery", Admin, ());
 

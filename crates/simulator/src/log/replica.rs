@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use surgepage_format::native::NativeFormat;
 use surgepage_log::storage::{LogDamage, LogStorage, StorageError};
-use surgepage_log::{Output, Replica, TICK_INTERVAL};
+use surgepage_log::{ArchiveEvent, Output, Replica, TICK_INTERVAL};
 use surgepage_protocol::ReplicaId;
 
 use super::checker::LogChecker;
@@ -135,6 +135,8 @@ impl ReplicaMachine {
                 let elapsed = world.now - process.start_time;
                 process.replica.advance_time(elapsed.mul_f64(self.clock_rate));
                 process.replica.set_archived(checker.archived);
+                let epoch = process.replica.get_epoch();
+                process.replica.handle_archive_event(ArchiveEvent::Verified(epoch));
                 let result = process.apply_event(event, world);
                 // A step that ends in a disk error may have trimmed the log first.
                 checker.trim_position =

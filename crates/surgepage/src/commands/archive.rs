@@ -4,10 +4,8 @@ use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
 use surgepage_client::{Client, Position};
 use surgepage_postgres_compute::RestoredDatabase;
-use surgepage_protocol::control::log::ReplicaStatus;
 
-use super::archive_claim::claim_archive;
-use super::log::{announce_claimed_address, find_surviving_log_start};
+use super::log::find_surviving_log_start;
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::transfer::has_atomic_batches;
 
@@ -39,20 +37,6 @@ enum Action {
     /// It needs a leader, unless the log needs `log force-recover`.
     #[command(after_help = "Example:\n  surgepage archive create --cluster cluster.toml")]
     Create(CommonArguments),
-    /// Give the archive to a running cluster after a majority of its log replicas moved at once
-    ///
-    /// Replicas that still run at the old addresses then refuse every request.
-    #[command(after_help = "Example:\n  surgepage archive claim --cluster cluster.toml")]
-    Claim {
-        /// Confirm that each old replica that does not answer is stopped for good
-        #[arg(long = "old-replicas-are-stopped")]
-        are_old_replicas_stopped: bool,
-        /// Accept the loss of the old replicas' log after this position, which a refusal names
-        #[arg(long, value_name = "POSITION")]
-        accept_loss_after: Option<Position>,
-        #[command(flatten)]
-        common: CommonArguments,
-    },
 }
 
 #[derive(clap::Args)]
@@ -65,10 +49,8 @@ struct CommonArguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let (Action::Range(common)
-    | Action::Position { common, .. }
-    | Action::Create(common)
-    | Action::Claim { common, .. }) = &action;
+    let (Action::Range(common) | Action::Position { common, .. } | Action::Create(common)) =
+        &action;
     let config = &common.client.cluster.load_config()?;
     match action {
         Action::Range(_) => {
@@ -98,19 +80,6 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             }
             let position = RestoredDatabase::find_newest_position(config, position).await?;
             common.output.print(&position, ToString::to_string)
-        }
-        Action::Claim { are_old_replicas_stopped, accept_loss_after, .. } => {
-            let client = common.client.create_client()?;
-            // The claim is for the configured addresses, and other nodes may list earlier ones.
-            client.ignore_replica_moves();
-            let leader = find_leader(&client).await?.id;
-            let archived =
-                claim_archive(config, &client, leader, are_old_replicas_stopped, accept_loss_after)
-                    .await?;
-            announce_claimed_address(&common.client.create_client()?).await;
-            common.output.print(&archived, |archived| {
-                format!("this cluster continues the archive from position {archived}")
-            })
         }
         Action::Create(_) => {
             let start = find_retained_log_start(&common.client.create_client()?).await?;
@@ -148,18 +117,12 @@ fn parse_utc_time(text: &str) -> anyhow::Result<humantime::Timestamp> {
     Ok(text.parse()?)
 }
 
-/// Returns the leader's status, which it gives even while the archive keeps it from serving.
-async fn find_leader(client: &Client) -> anyhow::Result<ReplicaStatus> {
-    let status = client.get_cluster_status().await;
-    status.find_leader().cloned().context("the log service has no leader")
-}
-
 /// Returns the oldest position of the replicas' logs. They may trim everything before the start of
 /// an archive, and a page server that is down may need all of it.
 async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
     let status = client.get_cluster_status().await;
     let Some(leader) = status.find_leader() else {
-        let start = find_surviving_log_start(client, &status).await;
+        let start = find_surviving_log_start(client.get_config()).await;
         return start.context("the log service has no leader");
     };
     let replicas = status.log_replicas.iter().filter_map(|node| node.status.as_ref());

@@ -3,12 +3,10 @@
 
 mod append;
 mod archive;
-mod archive_claim;
 mod bench;
 mod certificates;
 mod check;
 mod check_config;
-mod claiming_log;
 mod clients;
 mod demo;
 mod dev;

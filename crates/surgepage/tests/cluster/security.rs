@@ -64,6 +64,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "cancel_open_writer",
             "close_writer",
             "confirm_append",
+            "declare_log_tail",
             "forward_to_leader",
             "get_metadata",
             "get_metadata_progress",
@@ -126,14 +127,8 @@ async fn every_request_type_is_refused_to_every_role_that_is_too_weak() {
         ("page-server-1", &[Role::Reader, Role::Node]),
         ("log-replica-1", &[Role::Reader, Role::Node]),
     ];
-    let replica_requests = [
-        "Replication",
-        "accept_forwarding",
-        "confirm_archive_owner",
-        "fetch_entry",
-        "get_archive_membership",
-        "get_leader_health",
-    ];
+    let replica_requests =
+        ["Replication", "accept_forwarding", "fetch_entry", "share_log_view", "get_leader_health"];
     for endpoint in list_endpoints(&cluster).await {
         for (credential, allowed_roles) in credentials {
             for (name, frame, required_role) in &requests {

@@ -2,10 +2,9 @@
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use surgepage_client::{Client, ClientError, ClusterStatus, NodeStatus};
+use surgepage_client::{Client, ClusterConfig, ClusterStatus, NodeStatus};
 use surgepage_format::Position;
 use surgepage_log::has_quorum;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{
     DiskTrust, ForceTrust, GetLineage, JoinRecovery, LOST_RECORDS_PROBLEM, OfferShardMap,
     ReplicaStatus,
@@ -13,6 +12,7 @@ use surgepage_protocol::control::log::{
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 
 use super::recovery_checks::{check_archive, check_page_servers};
+use super::replica_addresses::{announce_moves, plan_recovered_table};
 use crate::arguments::{ClientArguments, OutputArguments};
 
 /// Continue from the longest surviving log, when too few log disks are known to be current
@@ -21,7 +21,8 @@ use crate::arguments::{ClientArguments, OutputArguments};
 /// server must be running, on an empty directory if its disk is lost. The command is refused if the
 /// log can recover unaided, or if a page server or the archive holds log that the survivors lack. It
 /// asks you to empty such a page server only if its shards can be rebuilt. If the archive is lost,
-/// run `archive create` first.
+/// run `archive create` first. Each replica gets the address at which it runs, so this also moves
+/// most replicas at once.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log force-recover --cluster cluster.toml \
                         --accept-loss-after 52428800")]
@@ -31,6 +32,9 @@ pub struct Arguments {
     /// The end of the surviving log. Without it, the command only checks, and names that position
     #[arg(long, value_name = "POSITION")]
     accept_loss_after: Option<Position>,
+    /// Confirm that each log replica with a new address has stopped for good at its old one
+    #[arg(long = "old-replicas-are-stopped")]
+    are_old_replicas_stopped: bool,
     /// Confirm that each page server with a new address has stopped for good at its old one
     #[arg(long = "old-page-servers-are-stopped")]
     are_old_page_servers_stopped: bool,
@@ -40,8 +44,11 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.client.create_client()?;
+    // The recovery is for the replicas of this file, and other nodes may list earlier addresses.
+    client.ignore_replica_moves();
     let status = client.get_cluster_status().await;
     let (replicas, lineage) = check_replicas(&client, &status).await?;
+    let table = plan_recovered_table(&client, arguments.are_old_replicas_stopped).await?;
     let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
     let archive = check_archive(&client, replicas[0]).await?;
     let newest_map = check_page_servers(
@@ -70,13 +77,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let highest_term = replicas.iter().map(|replica| replica.term).fold(0, u64::max);
     let last_term = Some(replicas[0].last_term);
+    let request = JoinRecovery { highest_term, last_term, replicas: table };
     for replica in &replicas {
-        match client.call_replica(replica.id, &JoinRecovery { highest_term, last_term }).await {
-            // An earlier release joins only through the messages of the election.
-            Err(ClientError::Service(ServiceError::Invalid { .. })) => {}
-            result => result?,
-        }
+        client.call_replica(replica.id, &request).await?;
     }
+    announce_moves(client.get_config(), request.replicas).await?;
     // Just enough replicas become trusted for one quorum, so that quorum includes the survivor.
     let mut trust_levels: Vec<_> = replicas.iter().map(|replica| replica.disk_trust).collect();
     for (index, replica) in replicas.iter().enumerate() {
@@ -94,10 +99,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 /// Returns the start of the log that a forced recovery would continue, for a new archive. It fails if
 /// the log needs no forced recovery, or if only this process misses the archive.
-pub async fn find_surviving_log_start(
-    client: &Client,
-    status: &ClusterStatus,
-) -> anyhow::Result<Position> {
+pub async fn find_surviving_log_start(config: &ClusterConfig) -> anyhow::Result<Position> {
+    let client = &Client::new(config)?;
+    client.ignore_replica_moves();
+    let status = &client.get_cluster_status().await;
     let (replicas, _) = check_replicas(client, status).await?;
     check_archive(client, replicas[0]).await?;
     Ok(replicas[0].trimmed)

@@ -5,9 +5,9 @@ mod dump;
 mod force_recover;
 mod recovery_checks;
 mod replace_replica;
+mod replica_addresses;
 
 pub use force_recover::find_surviving_log_start;
-pub use replace_replica::announce_claimed_address;
 
 /// Create or print the log, or replace lost log replicas
 #[derive(clap::Args)]

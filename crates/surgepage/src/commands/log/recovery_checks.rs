@@ -66,7 +66,7 @@ pub async fn check_archive(
         let batches = archive.read_segment(segment).await?;
         let batches = batches.into_iter().filter(|batch| batch.get_end() > start);
         let checksum = compute_checksum(&Vec::from_iter(batches.map(|batch| batch.bytes)).concat());
-        let request = ComputeLogChecksum { start, end, is_byte_range: false };
+        let request = ComputeLogChecksum { start, end };
         let result = client.call_replica(survivor.id, &request).await;
         if let Err(ClientError::Service(ServiceError::Invalid { reason })) = &result {
             bail!(

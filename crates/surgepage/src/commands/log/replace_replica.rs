@@ -1,146 +1,106 @@
 //! `surgepage log replace-replica`.
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures_util::future::join_all;
 use serde_json::json;
-use surgepage_client::{Client, ClientError, Endpoint};
-use surgepage_protocol::control::discovery::{GetLogView, MAX_POLL_INTERVAL, MovedReplica};
-use surgepage_protocol::control::log::{ProbeReplicaMove, SetReplicaAddress};
-use surgepage_protocol::{NodeId, ReplicaId, ServiceError, WorkerId};
+use surgepage_client::Client;
+use surgepage_protocol::control::discovery::{
+    GetReplicaLocation, MAX_POLL_INTERVAL, MoveReplica, MovedReplica, ReplicaLocation,
+};
+use surgepage_protocol::{NodeId, ReplicaId};
 
+use super::replica_addresses::{PROBE_TIMEOUT, announce_moves, probe_old_replica};
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
 
-/// Give a lost log replica a new address. Running nodes and clients learn it from the cluster
+/// Give a log replica a new address. Running nodes and clients learn it from the cluster
 ///
-/// First put the new address into this cluster.toml. Afterwards, start the replica there with an
-/// empty data directory or its own disk. While the old machine still answers, the command is refused
-/// and changes nothing.
+/// Stop the replica first; the others commit its address. Afterwards, start it there with an empty
+/// data directory or its own disk. The only replica of a cluster must run instead: it commits its own
+/// move and stops serving, and you then move its directory.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log replace-replica --cluster cluster.toml --id 2")]
 pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// The id of the lost replica
+    /// The id of the replica
     #[arg(long, value_name = "N")]
     id: u32,
-    /// Confirm that the old process has ended and cannot restart. The only replica of a cluster with
-    /// no_archive needs this if its old address is silent, because nothing can fence it
-    #[arg(long = "old-replica-is-stopped")]
-    is_old_replica_stopped: bool,
+    /// The new address. The default is the replica's address in cluster.toml
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
     #[command(flatten)]
     output: OutputArguments,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, replica) = (arguments.client.create_client()?, ReplicaId(arguments.id));
-    let address =
-        client.get_config().find_node(NodeId::LogReplica(replica)).map_err(UsageError)?.address;
-    client.discover_replicas().await;
-    let (endpoints, _) = fetch_moves(&client, replica).await;
-    let request = client.build_replica_move(replica, address.to_owned());
-    send_move(&client, endpoints, &request, arguments.is_old_replica_stopped).await?;
-    arguments.output.print(&json!({"replica": replica, "address": request.address}), |_| {
-        format!("Nodes and clients now connect to log replica {replica} at {}.", request.address)
+    let (config, node) = (client.get_config(), NodeId::LogReplica(replica));
+    let configured_address = config.find_node(node).map_err(UsageError)?.address;
+    let address = arguments.address.unwrap_or_else(|| configured_address.to_owned());
+    let mut new_config = config.clone();
+    let own_configs = new_config.log_replicas.iter_mut().filter(|own| own.id == replica);
+    own_configs.for_each(|own| own.address.clone_from(&address));
+    new_config.validate().and_then(|()| new_config.check_fencing()).map_err(UsageError)?;
+
+    let moved = commit_move(&client, replica, address).await?;
+    let next_step = if config.log_replicas.len() == 1 {
+        announce_moves(config, vec![moved.clone()]).await?;
+        " Stop its process, and start its directory there."
+    } else {
+        ""
+    };
+    // Everyone polls during this time, so no later move cuts anyone off from the log.
+    tokio::time::sleep(MAX_POLL_INTERVAL * 3 / 2).await;
+    arguments.output.print(&json!({"replica": replica, "address": moved.address}), |_| {
+        format!("Nodes and clients now connect to {node} at {}.{next_step}", moved.address)
     })
 }
 
-/// Supersedes an earlier move of a cluster's only replica after `archive claim`. The page servers
-/// that list such a move have no other replica from which to learn the claimed address.
-pub async fn announce_claimed_address(client: &Client) {
-    let [replica] = &client.get_config().log_replicas[..] else { return };
-    let (endpoints, moves) = fetch_moves(client, replica.id).await;
-    if moves.iter().all(|moved| moved.address == replica.address) {
-        return;
-    }
-    let request = client.build_replica_move(replica.id, replica.address.clone());
-    if let Err(error) = send_move(client, endpoints, &request, false).await {
-        eprintln!(
-            "the page servers list a former address of the log replica: {error:#}; then run \
-             `surgepage log replace-replica --id {}`",
-            replica.id
-        );
-    }
-}
-
-/// Returns the nodes that store a move of `replica`, and the moves that they list. `client` adopts those.
-async fn fetch_moves(client: &Client, replica: ReplicaId) -> (Vec<Endpoint>, Vec<MovedReplica>) {
+async fn commit_move(
+    client: &Client,
+    replica: ReplicaId,
+    address: String,
+) -> anyhow::Result<MovedReplica> {
     let config = client.get_config();
-    let peers = config.log_replicas.iter().filter(|peer| peer.id != replica);
-    let mut endpoints: Vec<_> = peers.map(|peer| Endpoint::LogReplica(peer.id)).collect();
-    if endpoints.is_empty() {
-        let workers = config.page_servers.iter().map(|node| WorkerId { server: node.id, index: 0 });
-        endpoints.extend(workers.map(Endpoint::Worker));
-    }
-    let views = endpoints.iter().map(|endpoint| client.call_endpoint(*endpoint, &GetLogView {}));
-    let mut moves = Vec::new();
-    for view in join_all(views).await.into_iter().flatten() {
-        client.merge_moved_replicas(&view.moved_replicas);
-        moves.extend(view.moved_replicas);
-    }
-    (endpoints, moves)
-}
-
-/// Makes `endpoints` store `request`, and waits until the address has spread.
-async fn send_move(
-    client: &Client,
-    endpoints: Vec<Endpoint>,
-    request: &SetReplicaAddress,
-    is_old_replica_stopped: bool,
-) -> anyhow::Result<()> {
-    let mut is_accepted = false;
-    for endpoint in probe_move(client, endpoints, request, is_old_replica_stopped).await? {
-        match client.call_endpoint(endpoint, request).await {
-            Ok(()) => is_accepted = true,
-            Err(error) if is_accepted || error.is_retryable() => {
-                report_missed_node(endpoint, &error)
-            }
-            Err(error) => return Err(error).context(format!("{endpoint} refuses the address")),
+    let is_only_replica = config.log_replicas.len() == 1;
+    let advice = match is_only_replica {
+        true => {
+            "the only log replica commits its own move, so run it at its old address, and use \
+                 a cluster.toml with that address and --address. If it cannot run there, use `log \
+                 force-recover`"
         }
-    }
-    ensure!(
-        is_accepted,
-        "no node confirmed the address, but one may have stored it; repeat the command"
-    );
-    // Everyone polls during this time, so no later move cuts anyone off from the log.
-    tokio::time::sleep(MAX_POLL_INTERVAL * 3 / 2).await;
-    Ok(())
-}
-
-/// Fails if one of `endpoints` would refuse `request`. Returns those that answer, in the order in
-/// which to send it: an address that one node has stored spreads, so only the first may refuse.
-async fn probe_move(
-    client: &Client,
-    endpoints: Vec<Endpoint>,
-    request: &SetReplicaAddress,
-    is_old_replica_stopped: bool,
-) -> anyhow::Result<Vec<Endpoint>> {
-    let mut reachable_endpoints = Vec::new();
-    for endpoint in endpoints {
-        let context = format!("{endpoint} refuses the address");
-        match client.call_endpoint(endpoint, &ProbeReplicaMove(request.clone())).await {
-            Ok(None) => reachable_endpoints.push(endpoint),
-            // Only the probe refuses a silent old address.
-            Ok(Some(ServiceError::Unavailable { .. })) if is_old_replica_stopped => {
-                reachable_endpoints.push(endpoint)
-            }
-            Ok(Some(refusal)) => return Err(refusal).context(context),
-            // An earlier release checks only when it stores.
-            Err(ClientError::Service(ServiceError::Invalid { .. })) => {
-                reachable_endpoints.insert(0, endpoint)
-            }
-            Err(error) if error.is_retryable() => report_missed_node(endpoint, &error),
-            Err(error) => return Err(error).context(context),
+        false => {
+            "the move needs a quorum of the other log replicas; start them and repeat the \
+                  command, or use `log force-recover`"
         }
-    }
-    ensure!(
-        !reachable_endpoints.is_empty(),
-        "no node answered, so log replica {} keeps its address",
-        request.replica
+    };
+    client.discover_replicas().await;
+    let probing_client = client.with_timeout(PROBE_TIMEOUT);
+    let peers = config.log_replicas.iter().filter(|peer| is_only_replica || peer.id != replica);
+    let calls = peers.map(|peer| probing_client.call_replica(peer.id, &GetReplicaLocation {}));
+    let tables = join_all(calls).await.into_iter().flatten().flat_map(|location| location.replicas);
+    let entries = Vec::from_iter(
+        tables.chain(client.list_moved_replicas()).filter(|entry| entry.id == replica),
     );
-    Ok(reachable_endpoints)
-}
-
-fn report_missed_node(endpoint: Endpoint, error: &ClientError) {
-    eprintln!("{endpoint} can learn the address only from another node: {error}");
+    let newest_entry = entries.iter().max_by_key(|entry| entry.version);
+    let newest_entry = newest_entry
+        .with_context(|| format!("no log replica of release 0.3.0 answers; {advice}"))?;
+    if newest_entry.version > 0 && newest_entry.address == address {
+        return Ok(newest_entry.clone());
+    }
+    // A process at another address than that of its table takes no part in the log.
+    let is_misplaced = |location: &ReplicaLocation| {
+        location.replicas.iter().any(|own| own.id == replica && own.address != location.address)
+    };
+    let old_entries = entries.iter().filter(|entry| {
+        !is_only_replica && entry.version == newest_entry.version && entry.address != address
+    });
+    let probes = old_entries.map(|entry| probe_old_replica(config, entry, is_misplaced));
+    join_all(probes).await.into_iter().try_for_each(|result| result.map(drop))?;
+    let request = MoveReplica { replica, address, previous_version: newest_entry.version };
+    match client.call_leader(&request).await {
+        Err(error) if error.is_retryable() => Err(error).context(advice),
+        result => Ok(result?),
+    }
 }

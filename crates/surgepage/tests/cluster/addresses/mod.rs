@@ -1,8 +1,6 @@
 //! Nodes that move, become silent, or outlast their log.
 
-mod archive_owner;
 mod epochs;
-mod former_addresses;
 mod page_servers;
 mod proxy;
 mod replacement;

@@ -1,11 +1,8 @@
 //! Trimming behind the archive, rebuilding from it, outages, and import, export and restore.
 
-mod claims;
 mod commands;
-mod copies;
 mod outages;
 mod ownership;
-mod trimmed_claim;
 mod unverified_snapshots;
 
 use std::fs;

@@ -16,7 +16,7 @@ use crate::harness::{TestCluster, encode_write, wait_until};
 use crate::page_history::PageHistory;
 
 /// Returns a stopped cluster with other addresses and directories, but the same id and archive.
-pub(super) fn create_twin(cluster: &TestCluster) -> TestCluster {
+fn create_twin(cluster: &TestCluster) -> TestCluster {
     TestCluster::create(ClusterLayout::default(), |config| {
         shorten_intervals(config);
         config.cluster_id = cluster.get_config().cluster_id;
@@ -29,7 +29,7 @@ fn get_data_directory(cluster: &TestCluster, node: NodeId) -> &Path {
 }
 
 /// Replaces the data directories of `target` with those of `source`, as on rebooted machines.
-pub(super) fn copy_data_directories(source: &TestCluster, target: &TestCluster) {
+fn copy_data_directories(source: &TestCluster, target: &TestCluster) {
     source.kill_all();
     wipe_machines(target);
     remove_marks(source);
@@ -44,7 +44,7 @@ fn wipe_machines(cluster: &TestCluster) {
     remove_marks(cluster);
 }
 
-pub(super) fn remove_marks(cluster: &TestCluster) {
+fn remove_marks(cluster: &TestCluster) {
     let config = cluster.get_config();
     for replica in &config.log_replicas {
         // A replica that never started has none.
@@ -53,7 +53,7 @@ pub(super) fn remove_marks(cluster: &TestCluster) {
 }
 
 /// Starts `cluster`, and asserts that it serves nothing from the start and names `cause`.
-pub(super) async fn assert_refused(cluster: &TestCluster, cause: &str) {
+async fn assert_refused(cluster: &TestCluster, cause: &str) {
     cluster.start_all().unwrap();
     let client = cluster.connect();
     tokio::select! {
@@ -75,7 +75,7 @@ pub(super) async fn assert_refused(cluster: &TestCluster, cause: &str) {
 }
 
 /// Appends more records, and asserts that the archive alone yields all pages of `history`.
-pub(super) async fn assert_archive_continues(cluster: &TestCluster, history: &mut PageHistory) {
+async fn assert_archive_continues(cluster: &TestCluster, history: &mut PageHistory) {
     let client = cluster.connect();
     history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
     wait_until_archived(&client, history.end).await;
@@ -89,7 +89,6 @@ async fn empty_nodes_refuse_to_start_over_beside_an_intact_archive() {
     assert_refused(&cluster, "belongs to another log").await;
     let client = cluster.connect().with_timeout(Duration::from_millis(300));
     client.get_pages(&[PageId::new(1, 0)], Position(0)).await.unwrap_err();
-    cluster.run_command(&["archive", "claim"]).expect_error(1, "this log ends at 0");
     super::assert_restore_matches(&cluster, &history).await;
 }
 
@@ -98,22 +97,43 @@ async fn copied_configuration_is_refused_before_any_log_is_archived() {
     let (production, mut history) = start_with_history(0).await;
     let staging = create_twin(&production);
     assert_refused(&staging, "belongs to another log").await;
-    staging.run_command(&["archive", "claim"]).expect_error(1, "belongs to another log");
     assert_archive_continues(&production, &mut history).await;
 }
 
 #[tokio::test]
-async fn copied_data_directories_are_refused_until_they_claim_the_archive() {
-    let (original, mut history) = start_with_history(50_000).await;
+async fn copy_takes_the_archive_only_in_a_new_epoch_after_the_old_replicas_have_stopped() {
+    let (mut original, mut history) = start_with_history(50_000).await;
     let copy = create_twin(&original);
     copy_data_directories(&original, &copy);
-    assert_refused(&copy, "belongs to the log replicas at").await;
-    copy.run_command(&["archive", "claim", "--old-replicas-are-stopped", "--accept-loss-after=0"])
-        .expect_success();
+    original.start_and_wait().await;
+    copy.start_all().unwrap();
+    let client = copy.connect();
+    wait_for_replicas(&client, "every replica is misplaced", |replica| {
+        replica.problems.iter().any(|problem| problem.kind == "log_replica_misplaced")
+    })
+    .await;
+    client.with_timeout(Duration::from_secs(1)).get_shard_map().await.unwrap_err();
+    let accept_loss = format!("--accept-loss-after={}", history.end);
+    let statements = ["--old-replicas-are-stopped", "--old-page-servers-are-stopped"];
+    let arguments = [&["log", "force-recover", &accept_loss][..], &statements].concat();
+    copy.run_command(&arguments).expect_error(1, "still answers at");
+    original.kill_all();
+    copy.run_command(&arguments[..3]).expect_error(1, "add --old-replicas-are-stopped");
+    copy.run_command(&arguments).expect_success();
+    copy.run_command(&["servers", "add", "0", "1"]).expect_success();
     assert_archive_continues(&copy, &mut history).await;
+    history.assert_pages_match(&client, history.end).await;
+
     copy.kill_all();
     remove_marks(&copy);
-    assert_refused(&original, "belongs to the log replicas at").await;
+    assert_refused(&original, "belongs to another log").await;
+    original.kill_all();
+    original.update_config(|config| config.archive.as_mut().unwrap().url += "-other").unwrap();
+    assert_refused(&original, "has not accepted it since: there is no archive").await;
+    original.run_command(&["archive", "create"]).expect_success();
+    let writer = original.connect().open_writer().await.unwrap();
+    let end = writer.append(encode_write(PageId::new(1, 0), 0, b"x")).await.unwrap().end;
+    wait_until_archived(&original.connect(), end).await;
 }
 
 #[tokio::test]
@@ -208,4 +228,28 @@ async fn forced_recovery_keeps_the_archive_and_refuses_the_previous_epoch() {
     assert_archive_continues(&cluster, &mut history).await;
     copy_data_directories(&backup, &cluster);
     assert_refused(&cluster, "belongs to another log").await;
+}
+
+#[tokio::test]
+async fn started_cluster_refuses_an_archive_that_was_imported_afterwards() {
+    for no_archive in [false, true] {
+        let mut archive = None;
+        let mut cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+            shorten_intervals(config);
+            (archive, config.no_archive) = (config.archive.clone(), no_archive);
+        })
+        .await;
+        cluster.kill_all();
+        archive.as_mut().unwrap().url += "-imported";
+        cluster
+            .update_config(|config| (config.archive, config.no_archive) = (archive, false))
+            .unwrap();
+        let input_directory = cluster.directory.path().join("pages");
+        fs::create_dir(&input_directory).unwrap();
+        fs::write(input_directory.join("1"), [1; 8192]).unwrap();
+        // The import runs where the data directories are not visible.
+        let arguments = ["import", input_directory.to_str().unwrap()];
+        create_twin(&cluster).run_command(&arguments).expect_success();
+        assert_refused(&cluster, "imported after this log").await;
+    }
 }

@@ -99,7 +99,7 @@ impl Scenario for LogReplicaScenario {
             ..Row::new("identity", |path| path.ends_with("identity.toml"))
         },
         Row::new("settings", |path| path.ends_with("settings.toml")),
-        Row::new("location", |path| path.ends_with("location.toml")),
+        Row::new("gate", |path| path.ends_with("gate.toml")),
     ];
 
     fn create() -> Self {

@@ -47,12 +47,6 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             json!({"name": "writer", "limit": {"write_bytes_per_second": 1, "read_pages_per_second": 1}})
         }
         "open_relay" => json!({"replica": 1}),
-        "announce_archive_claim" => {
-            json!({"archive_id": uuid::Uuid::nil(), "claim_id": null, "owner_addresses": ["a:1"]})
-        }
-        "confirm_archive_owner" | "get_archive_membership" => {
-            json!({"replica": 1, "incarnation": 1, "archive_id": uuid::Uuid::nil()})
-        }
         "read_metadata_object" => json!({"name": "chunks/1"}),
         "set_metadata" => json!({
             "writer": 1, "sequence": 1, "state": {"value": "", "objects": ["a"], "log_start": 0},
@@ -67,8 +61,11 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "declare_log_tail" => json!({"writer": 1, "position": 0, "state": [0, 0, 0, 0]}),
         "create_log" => json!({"incarnation": 1}),
         "join_recovery" => json!({"highest_term": 1}),
-        "probe_replica_move" | "set_replica_address" => {
-            json!({"replica": 1, "address": server.address})
+        // A valid move would take a replica out of the cluster.
+        "move_replica" => json!({"replica": 9, "address": server.address, "previous_version": 7}),
+        "share_log_view" | "announce_replica_moves" => {
+            let moves = json!([{"id": 9, "address": server.address, "version": 0}]);
+            json!({"sender": 1, "view": {"moved_replicas": moves}, "moved_replicas": moves})
         }
         "offer_shard_map" => json!({"map": map}),
         "inject_fault" => json!({"fault": {"slow_disk": {"delay_micros": 1}}, "duration": "1s"}),

@@ -65,6 +65,8 @@ async fn replaced_page_server_does_not_hide_the_failure_of_its_replacement() {
 #[tokio::test]
 async fn replaced_log_replica_is_ignored_and_named() {
     let mut cluster = LogCluster::start().await;
+    let old_client = cluster.connect();
+    old_client.ignore_replica_moves();
     let batch = append_batch(&cluster.client.open_writer().await.unwrap(), generate_batch(1)).await;
     let ([replaced, first, _], port) =
         (cluster.find_roles().await, PortReservation::acquire().unwrap());
@@ -84,7 +86,7 @@ async fn replaced_log_replica_is_ignored_and_named() {
 
     cluster.resume(NodeId::LogReplica(replaced));
     let client = cluster.connect();
-    wait_for_problem(&client, "duplicate_log_replica").await;
+    wait_for_problem(&old_client, "log_replica_misplaced").await;
     append_batch(&client.open_writer().await.unwrap(), generate_batch(1)).await;
     replacement.kill().await.unwrap();
     cluster.kill_replica(first);

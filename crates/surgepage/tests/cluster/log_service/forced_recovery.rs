@@ -328,7 +328,9 @@ async fn delayed_copy_of_a_forced_recovery_begins_no_further_epoch() {
     cluster.wait_for_status(survivor, "has the new epoch", has_new_term).await;
     let (highest_term, last_term) = (status.term, Some(status.last_term));
     for reply in [
-        client.call_replica(survivor, &JoinRecovery { highest_term, last_term }).await,
+        client
+            .call_replica(survivor, &JoinRecovery { highest_term, last_term, replicas: Vec::new() })
+            .await,
         client.call_replica(survivor, &ForceTrust { last_term }).await,
     ] {
         assert!(reply.unwrap_err().to_string().contains("the log has continued"));

@@ -52,7 +52,10 @@ async fn paused_page_server_publishes_no_snapshot_of_an_ended_epoch() {
     let highest_term = cluster.wait_for_status(survivor, "answers", |_| true).await.term;
     let client = cluster.connect();
     for id in cluster.list_replicas() {
-        client.call_replica(id, &JoinRecovery { highest_term, last_term: None }).await.unwrap();
+        client
+            .call_replica(id, &JoinRecovery { highest_term, last_term: None, replicas: Vec::new() })
+            .await
+            .unwrap();
     }
     for id in [survivor, other] {
         client.call_replica(id, &ForceTrust { last_term: None }).await.unwrap();

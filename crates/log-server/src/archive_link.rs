@@ -8,11 +8,7 @@ use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, Notify, Semaphore, mpsc, watch};
-
-use super::health::ArchiveHealth;
-use super::ownership::Announcement;
-use super::ownership_record::OwnershipRecord;
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
 
 /// How many segments are downloaded for subscribers at once.
 const MAX_CONCURRENT_DOWNLOADS: usize = 4;
@@ -22,36 +18,39 @@ const MAX_CONCURRENT_DOWNLOADS: usize = 4;
 const MIN_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(256);
 
+/// After this long without a completed step, the archive counts as failing.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct MetadataCopyStatus {
+    /// The newest snapshot of the record at the last attempt that has ended.
+    pub attempted_snapshot: Option<String>,
+    pub error: Option<String>,
+}
+
 pub(crate) struct ArchiveLink {
     /// Set while the archive is known to hold this cluster's log.
-    pub(super) verified: watch::Sender<Option<(Archive, Handle)>>,
-    pub(super) health: watch::Sender<ArchiveHealth>,
-    pub(super) record: watch::Sender<OwnershipRecord>,
-    pub(super) is_record_unsaved: watch::Sender<bool>,
-    pub(super) announcement_sender: mpsc::Sender<Announcement>,
-    pub(super) announcements: Mutex<mpsc::Receiver<Announcement>>,
-    pub(super) start_time: Instant,
+    pub verified: watch::Sender<Option<(Archive, Handle)>>,
+    /// The error of the last attempt to compare or upload.
+    pub error: watch::Sender<Option<String>>,
+    /// When the archive task was last not waiting for the archive.
+    last_step_time: watch::Sender<Instant>,
     /// The end of the log that this process knows to be overdue, unless it is archived.
-    pub(super) known_overdue: watch::Sender<Position>,
+    pub known_overdue: watch::Sender<Position>,
     /// Asks for an immediate update of `known_overdue` and of the status field `overdue`.
-    pub(super) overdue_update_request: Notify,
-    pub(super) checksums: Mutex<LogChecksums>,
-    pub(super) download_permits: Arc<Semaphore>,
+    pub overdue_update_request: Notify,
+    pub checksums: Mutex<LogChecksums>,
+    pub download_permits: Arc<Semaphore>,
     download_timeout: Mutex<Duration>,
     pub status: watch::Sender<ArchiveStatus>,
 }
 
 impl ArchiveLink {
     pub fn new() -> Self {
-        let (announcement_sender, announcements) = mpsc::channel(1);
         Self {
             verified: watch::Sender::default(),
-            health: watch::Sender::default(),
-            record: watch::Sender::default(),
-            is_record_unsaved: watch::Sender::default(),
-            announcement_sender,
-            announcements: announcements.into(),
-            start_time: Instant::now(),
+            error: watch::Sender::default(),
+            last_step_time: watch::Sender::new(Instant::now()),
             known_overdue: watch::Sender::default(),
             overdue_update_request: Notify::new(),
             checksums: LogChecksums::new(Position(0)).into(),
@@ -61,14 +60,16 @@ impl ArchiveLink {
         }
     }
 
-    /// Returns whether the archive is known to belong to another log.
-    pub fn has_conflict(&self) -> bool {
-        self.health.borrow().conflict.is_some()
+    /// Returns why the archive counts as failing.
+    pub fn find_failure(&self) -> Option<String> {
+        let is_stalled = self.last_step_time.borrow().elapsed() > STALL_TIMEOUT;
+        let describe_stall = || format!("the archive has not answered for over {STALL_TIMEOUT:?}");
+        self.error.borrow().clone().or_else(|| is_stalled.then(describe_stall))
     }
 
     /// Records that the archive task is not waiting for the archive.
-    pub(super) fn record_step(&self) {
-        self.health.send_modify(|health| health.last_step_time = self.start_time.elapsed());
+    pub fn record_step(&self) {
+        self.last_step_time.send_replace(Instant::now());
     }
 
     /// Returns the archived batches of one segment, from the first that ends after `after`.

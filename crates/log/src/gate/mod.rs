@@ -1,0 +1,261 @@
+//! Decides whether a replica may serve. [`Gate::decide_verdict`] has every rule, in their order.
+//!
+//! Within an epoch, Raft keeps one history among the replicas at the addresses of the
+//! [`ReplicaTable`], and a directory at any other address takes no part. Between epochs, the
+//! archive's owner decides: a new epoch serves only once it has become the owner. So no verdict
+//! needs to tell a moved directory from a copied one.
+
+mod problems;
+mod table;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use surgepage_config::ClusterConfig;
+use surgepage_format::Position;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::discovery::{EPOCH_LEASE, MovedReplica};
+use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::planted_bug::PlantedBug;
+
+pub use self::problems::OTHER_OWNER_CAUSE;
+pub use self::table::{RecoveryAddresses, ReplicaTable};
+use crate::LocalLog;
+
+/// How long a started replica waits for an archive that neither answers nor fails.
+const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Whether a replica may serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It serves.
+    Serve,
+    /// It waits for a condition that ends without an operator.
+    Hold(HoldReason),
+    /// It serves nothing until an operator acts.
+    Refuse(RefusalReason),
+}
+
+/// Why a replica waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HoldReason {
+    /// The archive's owner is an epoch that this log lacks, but may yet receive.
+    UnknownOwner,
+    /// Only the archive can show that this log is the cluster's.
+    ArchiveCheck,
+    /// The archive is failing, and no majority of the replicas serves this epoch.
+    NoMajority,
+    /// A reader may still rely on the previous epoch, and get its pages from a cut-off page server.
+    /// Only replies with a position wait.
+    EpochLease,
+    /// The witness of the log's first writer is not written yet. Only opened writers wait.
+    Witness,
+}
+
+/// Why a replica refuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RefusalReason {
+    /// The table has another address for the replica. It takes no part in the log.
+    OtherAddress,
+    /// The archive holds another log. The replica still votes, so that a leader can get a new archive.
+    OtherLog,
+}
+
+impl Verdict {
+    /// Returns whether the replica takes requests and subscriptions.
+    pub fn accepts_requests(self) -> bool {
+        matches!(self, Self::Serve | Self::Hold(HoldReason::EpochLease | HoldReason::Witness))
+    }
+
+    /// Returns whether the replica's epoch may have ended, or may continue elsewhere.
+    pub fn is_fenced(self) -> bool {
+        matches!(self, Self::Refuse(_) | Self::Hold(HoldReason::UnknownOwner))
+    }
+}
+
+/// What a data directory stores of the gate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GateRecord {
+    /// The last epoch in which the replica has accepted requests, or [`ANY_EPOCH`].
+    pub served_epoch: u64,
+    /// Why an archive has refused this log. Only [`ArchiveEvent::Verified`] clears it, whatever
+    /// the configuration's addresses and archive become.
+    pub refusal: Option<String>,
+    /// The addresses of the replicas.
+    pub replicas: ReplicaTable,
+}
+
+impl GateRecord {
+    /// Returns the record of an empty directory.
+    pub fn new(config: &ClusterConfig) -> Self {
+        Self { served_epoch: ANY_EPOCH, refusal: None, replicas: ReplicaTable::new(config) }
+    }
+}
+
+/// What the replica's driver has found in the archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ArchiveEvent {
+    /// The archived log ends here.
+    End(Position),
+    /// This epoch owns the archive, or none with [`ANY_EPOCH`].
+    Owner(u64),
+    /// The archived log is a prefix of this one, and this epoch has become or remains the owner.
+    Verified(u64),
+    /// The archive holds records or pages that this log does not continue.
+    Conflict(String),
+    /// The current error of the requests to the archive, if any.
+    Failure(Option<String>),
+}
+
+pub(crate) struct Gate {
+    id: ReplicaId,
+    /// The address in this process's configuration.
+    pub address: String,
+    pub has_archive: bool,
+    pub record: GateRecord,
+    /// Whether `record` has changed since it was last given to the driver.
+    pub is_record_changed: bool,
+    pub verdict: Verdict,
+    archive_end: Position,
+    owner_epoch: u64,
+    verified_epoch: Option<u64>,
+    archive_failure: Option<String>,
+    /// The epoch that each peer last stated, which is [`ANY_EPOCH`] if it is fenced.
+    pub peer_epochs: BTreeMap<ReplicaId, u64>,
+    /// The committed epoch, and when the readers' leases on its predecessor have ended.
+    epoch_lease: (u64, Duration),
+    pub lease_duration: Duration,
+    pub is_witness_pending: bool,
+}
+
+impl Gate {
+    pub fn new(config: &ClusterConfig, id: ReplicaId) -> Self {
+        let record = GateRecord::new(config);
+        Self {
+            id,
+            address: record.replicas.find_entry(id).expect("id is configured").address.clone(),
+            has_archive: config.archive.is_some(),
+            record,
+            is_record_changed: false,
+            verdict: Verdict::Serve,
+            archive_end: config.start_position,
+            owner_epoch: ANY_EPOCH,
+            verified_epoch: None,
+            archive_failure: None,
+            peer_epochs: BTreeMap::new(),
+            epoch_lease: (ANY_EPOCH, Duration::ZERO),
+            lease_duration: EPOCH_LEASE,
+            is_witness_pending: false,
+        }
+    }
+
+    /// Returns the replica's address in the table, if that is not the one at which it runs.
+    pub fn find_other_address(&self) -> Option<&str> {
+        let address = &self.record.replicas.find_entry(self.id)?.address;
+        (*address != self.address && !PlantedBug::ServeAtAnyAddress.is_active()).then_some(address)
+    }
+
+    /// Adopts the newer ones of `moves`, and returns whether the table has changed.
+    pub fn merge_moves(&mut self, moves: &[MovedReplica]) -> bool {
+        let (table, mut has_changed) = (&mut self.record.replicas, false);
+        for moved in moves {
+            has_changed |= table.find_entry(moved.id).is_some() && table.merge_move(moved);
+        }
+        self.is_record_changed |= has_changed;
+        has_changed
+    }
+
+    pub fn handle_archive_event(&mut self, event: ArchiveEvent) {
+        match event {
+            ArchiveEvent::End(end) => self.archive_end = end,
+            ArchiveEvent::Owner(epoch) => self.owner_epoch = epoch,
+            ArchiveEvent::Verified(epoch) => {
+                (self.owner_epoch, self.verified_epoch) = (epoch, Some(epoch));
+                self.is_record_changed |= self.record.refusal.take().is_some();
+            }
+            ArchiveEvent::Conflict(cause) => {
+                self.is_record_changed |= self.record.refusal.as_ref() != Some(&cause);
+                (self.record.refusal, self.verified_epoch) = (Some(cause), None);
+            }
+            ArchiveEvent::Failure(error) => self.archive_failure = error,
+        }
+    }
+
+    /// Ends the lease on the previous epoch, because no page server holds any record.
+    pub fn end_epoch_lease(&mut self) {
+        self.epoch_lease.1 = Duration::ZERO;
+    }
+
+    /// Updates the verdict and the record. With `is_lineage_final`, the replica will follow no epoch
+    /// that its log lacks.
+    pub fn update_verdict(&mut self, now: Duration, log: &LocalLog, is_lineage_final: bool) {
+        let epoch = log.get_state().get_lineage().get_epoch();
+        if epoch != self.epoch_lease.0 {
+            self.epoch_lease = (epoch, now + self.lease_duration);
+        }
+        self.verdict = self.decide_verdict(now, log);
+        if self.verdict == Verdict::Hold(HoldReason::UnknownOwner) && is_lineage_final {
+            self.handle_archive_event(ArchiveEvent::Conflict(OTHER_OWNER_CAUSE.to_owned()));
+            self.verdict = self.decide_verdict(now, log);
+        }
+        if self.verdict.accepts_requests() && self.record.served_epoch != epoch {
+            (self.record.served_epoch, self.is_record_changed) = (epoch, true);
+        }
+    }
+
+    fn decide_verdict(&self, now: Duration, log: &LocalLog) -> Verdict {
+        let lineage = log.get_state().get_lineage();
+        let last_origin = lineage.find_origin(log.get_commit().position);
+        // A record shows that its epoch has passed this gate on some replica.
+        let has_records = last_origin.is_some_and(|origin| origin.epoch == lineage.get_epoch());
+        if self.find_other_address().is_some() {
+            Verdict::Refuse(RefusalReason::OtherAddress)
+        } else if self.has_archive
+            && let Some(verdict) = self.decide_archive_verdict(now, log, has_records)
+        {
+            verdict
+        } else if !has_records && now < self.epoch_lease.1 {
+            Verdict::Hold(HoldReason::EpochLease)
+        } else if self.is_witness_pending {
+            Verdict::Hold(HoldReason::Witness)
+        } else {
+            Verdict::Serve
+        }
+    }
+
+    /// Returns `None` if the archive, or in its outage a majority, confirms the log.
+    fn decide_archive_verdict(
+        &self,
+        now: Duration,
+        log: &LocalLog,
+        has_records: bool,
+    ) -> Option<Verdict> {
+        let lineage = log.get_state().get_lineage();
+        let (epoch, is_failing) = (lineage.get_epoch(), self.archive_failure.is_some());
+        if self.record.refusal.is_some() {
+            return Some(Verdict::Refuse(RefusalReason::OtherLog));
+        }
+        if !lineage.includes_epoch(self.owner_epoch) {
+            return Some(Verdict::Hold(HoldReason::UnknownOwner));
+        }
+        let is_verified = self.verified_epoch == Some(epoch);
+        if is_verified && !is_failing {
+            return None;
+        }
+        let was_owner = has_records
+            || self.record.served_epoch == epoch
+            || PlantedBug::ServeBeforeOwnerChange.is_active();
+        // The empty disks of a log without a writer may have replaced a lost log.
+        let outlasts_outage = was_owner
+            && log.get_state().last_writer.0 > 0
+            && log.get_end().position >= self.archive_end
+            && (is_failing || now >= FIRST_CHECK_TIMEOUT);
+        if !is_verified && !outlasts_outage {
+            return Some(Verdict::Hold(HoldReason::ArchiveCheck));
+        }
+        let confirming_count = 1 + self.peer_epochs.values().filter(|peer| **peer == epoch).count();
+        (2 * confirming_count <= self.record.replicas.0.len())
+            .then_some(Verdict::Hold(HoldReason::NoMajority))
+    }
+}
