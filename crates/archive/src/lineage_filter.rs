@@ -60,10 +60,17 @@ impl Archive {
         &self,
         log: &Lineage,
     ) -> Result<Arc<ArchiveLineage>, ArchiveError> {
-        let mut lineage = self.get_lineage().await?;
-        if lineage.get_epoch() != log.get_epoch() {
-            lineage = self.read_lineage().await?;
-        }
+        let read_result = match self.lineage_cache.find_lineage() {
+            Some(lineage) if lineage.get_epoch() == log.get_epoch() => return Ok(lineage),
+            _ => self.read_lineage().await,
+        };
+        let mut lineage = match read_result {
+            // Without a forced recovery, the owner knows nothing that `log` does not.
+            Err(error) if error.is_damage() && log.get_epoch() == log.get_first_epoch() => {
+                Arc::default()
+            }
+            result => result?,
+        };
         if lineage.get_epoch() != log.get_epoch() && log.includes_epoch(lineage.get_epoch()) {
             Arc::make_mut(&mut lineage).advance(log, self.find_recovered_end(log).await?);
         }

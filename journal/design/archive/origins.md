@@ -92,10 +92,22 @@ Neither is built. They need no further change of names or of the owner:
 ## What remains
 
 - A forced recovery under 0.2.0 left no record that the filter can use. A start still deletes manifests past the log's end, and 0.2.0's next primary deleted the others.
+  Nor is there a record if a replica of 0.2.0 changes the owner after a recovery in mid-upgrade, since it drops the fields that it does not know.
+- A segment that arrives between the command's check and the owner's change is saved log that the new epoch lacks, so its replicas refuse the archive, as before. Hiding it would need
+  origins in `shard-log/` too, and would let a recovery drop archived records that its command never saw.
+- Every reader now needs the newest owner. If that is damaged, a restore or a rebuild names it and fails. A compute node whose log never had a forced recovery continues.
 - Exact clones at the same addresses share origins. Readers still compare overlapping segments, and refuse both.
 - `shard-log/` names no origin. A page server writes a chunk only from log that the leader has verified as archived.
 
+## Checks
+
+The simulator's replicas and page servers write objects that arrive up to 5 s late (crates/simulator/src/log/archive_objects.rs). An object must count exactly if the log still has the entry at
+its last position. The planted bug `IgnoreOriginTerm` is the first option above, and seed 147 detects it.
+
+Without owner checks, twelve uploads of 50 ms plus 140 ms of transfer give 530 MB/s by arithmetic, against 296 before. Twenty give 880, which a test checks on a simulated clock. No real store was measured.
+
 ## Wrong guesses
 
+- The simulator first paired a worker's `received` with its `received_origin`. While no shard is ready, the status gives the checkpointed position, and the origin of a later one.
 - `Client::get_lineage` looked exact, but took the first frame of any replica. One that lagged by a term gave its own last term as the origin of the saved position, which is
   the very mistake that lets a snapshot of replaced WAL pass. It now moves on to a replica that has saved that position.

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use surgepage_archive::{Archive, restore_cluster};
 use surgepage_format::Position;
+use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::fixture::{Fixture, RECORD_COUNT, SHARD_COUNT, assert_error};
@@ -138,6 +139,19 @@ async fn foreign_segment_that_a_later_one_covers_stops_no_read() -> Result<()> {
     other.upload_log(0..100, 100).await?;
     fs::copy(&other.list_files("log")[0], &fixture.list_files("log")[0])?;
     fixture.assert_pages_match(200).await
+}
+
+#[tokio::test]
+async fn damaged_owner_stops_a_running_log_only_after_a_forced_recovery() -> Result<()> {
+    let (fixture, mut log) = (Fixture::create().await?, Lineage::default());
+    let directory = fixture.directory.path().join("archive/owners");
+    fs::create_dir(&directory)?;
+    fs::write(directory.join("0000000000000001"), "damaged")?;
+    log.start_term(fixture.get_position(0), Origin { epoch: 7, term: 1 });
+    assert_eq!(fixture.archive.compute_lineage_for(&log).await?.get_epoch(), 7);
+    log.start_term(fixture.get_position(10), Origin { epoch: 8, term: 2 });
+    assert_error(fixture.archive.compute_lineage_for(&log).await, "owners/0000000000000001");
+    Ok(())
 }
 
 #[tokio::test]
