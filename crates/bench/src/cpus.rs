@@ -61,6 +61,13 @@ impl CpuLayout {
             (0..thread_count).map(|index| is_pinned.then(|| thread_cpus[index])).collect();
         layout
     }
+
+    /// Returns the CPUs of the bench process's other threads, such as the monitor and the history
+    /// writers. None of them is a client thread's own.
+    pub(crate) fn list_monitor_cpus(&self) -> Vec<usize> {
+        let is_free = |cpu: &usize| !self.client_threads.contains(&Some(*cpu));
+        self.clients.iter().copied().filter(is_free).collect()
+    }
 }
 
 fn estimate_thread_count(options: &Options, workload: &Workload) -> usize {
@@ -99,6 +106,7 @@ mod tests {
         let options = Options { page_servers: 4, cores_per_server: 4, ..Options::default() };
         let layout = CpuLayout::new((100..132).collect(), &options, &workload);
         assert_eq!(layout.client_threads, Vec::from_iter((101..111).map(Some)));
+        assert_eq!(layout.list_monitor_cpus(), [100]);
         assert_eq!(layout.log_replicas, Vec::from_iter(111..116));
         assert_eq!(layout.page_servers, Vec::from_iter(116..132));
         let shared_layout = CpuLayout::new(vec![3, 5], &options, &workload);

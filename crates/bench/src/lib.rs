@@ -38,5 +38,6 @@ pub use host::{CpuTicks, compute_steal_fraction, read_cpu_ticks};
 pub use options::{Options, Scales};
 pub use report::Report;
 pub use run::run_workload;
+pub use statistics::ThreadStalls;
 pub use temporary_cluster::{compute_memory_limit, configure_cluster};
 pub use workload::{Phase, Workload};

@@ -133,7 +133,7 @@ impl<'a> Run<'a> {
 
     async fn execute(&mut self) -> Result<Report> {
         let (options, machine) = (self.options, self.options.get_machine());
-        pin_thread(&self.cpus.clients).name_operation("set the CPU affinity mask")?;
+        pin_thread(&self.cpus.list_monitor_cpus()).name_operation("set the CPU affinity mask")?;
         if let Some(TemporaryCluster { processes, directory, .. }) = &self.local_cluster {
             self.progress.print_line(format!(
                 "Starting the cluster of {}",

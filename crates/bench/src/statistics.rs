@@ -99,6 +99,19 @@ impl Window {
     }
 }
 
+/// What delayed one load thread in one [`Window`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ThreadStalls {
+    /// The longest time from a request's scheduled time until the thread took it up.
+    pub max_delay_ms: f64,
+    /// How long the thread was runnable while another one had its CPU.
+    pub run_queue_ms: f64,
+    /// The page faults that needed no disk read.
+    pub minor_faults: u64,
+    /// The page faults that needed one.
+    pub major_faults: u64,
+}
+
 /// The requests that were scheduled in one phase.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PhaseStatistics {
@@ -113,6 +126,12 @@ pub(crate) struct PhaseStatistics {
     pub send_delays: Latencies,
     /// The CPU time of the client threads.
     pub client_cpu_time: Duration,
+    /// The part of `client_cpu_time` in which they polled without finding work.
+    pub client_polling_time: Duration,
+    /// The failed reads that a late thread did not send.
+    pub shed_read_count: u64,
+    /// For each thread, one entry for each of `windows`.
+    pub thread_stalls: Vec<Vec<ThreadStalls>>,
     pub offered_bytes: u64,
     pub saved_record_count: u64,
     pub saved_bytes_by_writer: Vec<u64>,
@@ -187,6 +206,9 @@ impl LoadStatistics {
             phase.send_delays.merge(&other.send_delays);
             phase.changed_pages.add_pages(&other.changed_pages);
             phase.client_cpu_time += other.client_cpu_time;
+            phase.client_polling_time += other.client_polling_time;
+            phase.shed_read_count += other.shed_read_count;
+            phase.thread_stalls.extend_from_slice(&other.thread_stalls);
             phase.offered_bytes += other.offered_bytes;
             phase.saved_record_count += other.saved_record_count;
             let saved_bytes = phase.saved_bytes_by_writer.iter_mut();

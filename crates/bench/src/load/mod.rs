@@ -10,7 +10,9 @@ pub(crate) mod preload;
 pub(crate) mod read_back;
 mod read_mix;
 mod read_tasks;
+mod schedule;
 mod session;
+mod stalls;
 mod timer;
 
 use std::cell::RefCell;

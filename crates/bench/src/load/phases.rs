@@ -15,14 +15,13 @@ use super::LoadThread;
 use super::arrivals::{Batching, RateCurve};
 use super::read_mix::ReadMix;
 use super::read_tasks::ReadTasks;
+use super::schedule::{ArrivalProcess, MAX_READ_DELAY_SECONDS, Request, Schedule};
 use super::session::{Arrival, Measurement, OfferedAppend, Session};
+use super::stalls::StallRecorder;
 use super::timer::PreciseTimer;
 use crate::BenchError;
 use crate::error::{IoContext, Result};
 use crate::statistics::LoadStatistics;
-
-/// How many overdue requests are issued before replies get their turn.
-const MAX_REQUESTS_PER_TURN: usize = 32;
 
 /// How long after the last phase, and after the last fault, the writers may make no progress.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(120);
@@ -67,10 +66,7 @@ pub(crate) async fn run_phases(
         }
     }
     for phase_index in 0..run.workload.phases.len() {
-        let initial_cpu_time = get_thread_cpu_time();
         scheduler.run_phase(phase_index).await.name_operation("wait for a timer")?;
-        scheduler.measurement.statistics.borrow_mut().phases[phase_index].client_cpu_time =
-            get_thread_cpu_time() - initial_cpu_time;
     }
     scheduler.append_queues.clear();
     let fill_offsets = join_writers(thread, writers, RESOLUTION_TIMEOUT + longest_fault).await?;
@@ -131,32 +127,52 @@ impl Scheduler {
         let append_rate = batching.append_rate.multiply(write_share);
         let read_tasks = ReadTasks::new(measurement.clone());
         let mut scan_blocks = vec![None; sessions.len()];
-        let mut next_read = read_rate.draw_next_arrival(0.0, random);
-        let mut next_append = append_rate.draw_next_arrival(0.0, random);
-        while next_read.min(next_append).is_finite() {
-            timer.wait_until(create_arrival(next_read.min(next_append)).scheduled_at).await?;
-            let elapsed_seconds = phase_start.elapsed().as_secs_f64();
-            for _ in 0..MAX_REQUESTS_PER_TURN {
-                if next_read <= next_append.min(elapsed_seconds) {
-                    let index = random.draw_below(sessions.len() as u32) as usize;
-                    let choice = read_mix.draw_read(&mut scan_blocks[index], random);
-                    let (session, arrival) = (sessions[index].clone(), create_arrival(next_read));
-                    read_tasks.start_read(session, arrival, choice);
-                    next_read = read_rate.draw_next_arrival(next_read, random);
-                } else if next_append <= elapsed_seconds {
+        let mut schedule = Schedule::new(
+            ArrivalProcess::new(read_rate, Random::new(random.draw_u64())),
+            ArrivalProcess::new(append_rate, Random::new(random.draw_u64())),
+        );
+        let initial_cpu_time = get_thread_cpu_time();
+        let mut stalls =
+            StallRecorder::new(measurement.statistics.borrow().phases[phase_index].windows.len());
+        let mut shed_read_count = 0;
+        while let Some(next_time) = schedule.get_next_time() {
+            let now = timer.wait_until(create_arrival(next_time).scheduled_at).await?;
+            let elapsed_seconds = (now - phase_start).as_secs_f64();
+            stalls.record_turn(next_time, elapsed_seconds);
+            schedule.run_turn(elapsed_seconds, |request, time, random| {
+                let arrival = create_arrival(time);
+                if request == Request::Append {
                     let index = random.draw_below(append_queues.len() as u32) as usize;
+                    let (seed, record_count) =
+                        (random.draw_u64(), batching.draw_record_count(random));
                     // A writer that has ended returns its error to `run_phases`.
-                    let _ = append_queues[index].send(OfferedAppend {
-                        arrival: create_arrival(next_append),
-                        seed: random.draw_u64(),
-                        record_count: batching.draw_record_count(random),
-                    });
-                    next_append = append_rate.draw_next_arrival(next_append, random);
-                } else {
-                    break;
+                    let _ =
+                        append_queues[index].send(OfferedAppend { arrival, seed, record_count });
+                    return;
                 }
-            }
+                let index = random.draw_below(sessions.len() as u32) as usize;
+                let choice = read_mix.draw_read(&mut scan_blocks[index], random);
+                if request == Request::Read {
+                    read_tasks.start_read(sessions[index].clone(), arrival, choice);
+                } else {
+                    shed_read_count += 1;
+                    measurement.record_read_latency(arrival, choice, now, None);
+                }
+            });
         }
-        timer.wait_until(phase_start + workload.phases[phase_index].duration).await
+        timer.wait_until(phase_start + workload.phases[phase_index].duration).await?;
+        let mut statistics = measurement.statistics.borrow_mut();
+        if shed_read_count > 0 {
+            let message = format!(
+                "not sent: the load thread lacked CPU time, and was over {MAX_READ_DELAY_SECONDS} s late"
+            );
+            statistics.record_error(&message, shed_read_count);
+        }
+        let phase = &mut statistics.phases[phase_index];
+        phase.shed_read_count = shed_read_count;
+        phase.client_cpu_time = get_thread_cpu_time() - initial_cpu_time;
+        phase.client_polling_time = timer.take_polling_time();
+        phase.thread_stalls.push(stalls.into_windows());
+        Ok(())
     }
 }

@@ -57,15 +57,19 @@ pub(super) struct OfferedAppend {
 }
 
 impl OfferedAppend {
+    /// Returns the mean size of a batch of `record_count` records.
+    fn estimate_bytes(&self, run: &RunContext) -> u64 {
+        let record_mix = run.workload.phases[self.arrival.phase_index].get_record_mix();
+        (f64::from(self.record_count) * record_mix.get_mean_record_bytes()) as u64
+    }
+
     /// Appends the records of `batch` to `output`, and returns the writer's next fill offset. With
     /// a capture, that offset counts offered WAL bytes.
     fn encode_batch(&mut self, run: &RunContext, batch: BatchSeed, output: &mut Vec<u8>) -> u64 {
         let (Some(capture), BatchSeed::Phase { fill_offset, .. }) = (&run.capture, batch) else {
             return run.generator.encode_batch(batch, output);
         };
-        let record_mix = run.workload.phases[self.arrival.phase_index].get_record_mix();
-        let offered_bytes = f64::from(self.record_count) * record_mix.get_mean_record_bytes();
-        let next_fill_offset = fill_offset + offered_bytes as u64;
+        let next_fill_offset = fill_offset + self.estimate_bytes(run);
         let (records, record_count) = capture.get_records(fill_offset, next_fill_offset);
         self.record_count = record_count.try_into().unwrap_or(u16::MAX);
         output.extend_from_slice(records);
@@ -86,6 +90,48 @@ pub(super) struct Measurement {
     /// The start of the first phase.
     pub start: Instant,
     pub statistics: RefCell<LoadStatistics>,
+}
+
+impl Measurement {
+    /// Counts a read that the thread issued at `issued_at`. `latency` is `None` if it failed.
+    pub fn record_read_latency(
+        &self,
+        arrival: Arrival,
+        ReadChoice { is_hot_page, age, .. }: ReadChoice,
+        issued_at: Instant,
+        latency: Option<Duration>,
+    ) {
+        let (counters, mut statistics) = (&self.thread.counters, self.statistics.borrow_mut());
+        let phase = &mut statistics.phases[arrival.phase_index];
+        phase.send_delays.record(Some(issued_at - arrival.scheduled_at));
+        if latency.is_none() {
+            counters.failed_reads.fetch_add(1, Relaxed);
+        }
+        match age {
+            ReadAge::Future(_) => return phase.future_reads.record(latency),
+            ReadAge::AfterWrite(_) => phase.reads_after_write.record(latency),
+            ReadAge::Leased(_) => phase.leased_reads.record(latency),
+            ReadAge::Past(_) => {}
+        }
+        arrival.get_window(phase).reads.record(latency);
+        if is_hot_page {
+            phase.hot_page_reads.record(latency);
+        }
+        if latency.is_some_and(|latency| latency.as_secs_f64() * 1000.0 >= READ_P99_LIMIT_MS) {
+            counters.slow_reads.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Counts an append of `byte_count` bytes. One that was not sent counts as a failed commit.
+    fn record_offer(&self, arrival: Arrival, byte_count: u64, is_sent: bool) {
+        let mut statistics = self.statistics.borrow_mut();
+        statistics.get_interval(arrival.scheduled_at - self.start).offered_bytes += byte_count;
+        let phase = &mut statistics.phases[arrival.phase_index];
+        phase.offered_bytes += byte_count;
+        if !is_sent {
+            arrival.get_window(phase).commits.record(None);
+        }
+    }
 }
 
 pub(super) struct Session {
@@ -124,12 +170,8 @@ impl Session {
         }
     }
 
-    pub async fn read_page(
-        &self,
-        measurement: &Measurement,
-        arrival: Arrival,
-        ReadChoice { block, is_hot_page, age }: ReadChoice,
-    ) {
+    pub async fn read_page(&self, measurement: &Measurement, arrival: Arrival, choice: ReadChoice) {
+        let ReadChoice { block, age, .. } = choice;
         let (thread, now) = (&measurement.thread, Instant::now());
         let send_delay = now - arrival.scheduled_at;
         if let Some(capture) = &thread.run.capture {
@@ -167,33 +209,15 @@ impl Session {
                 || !matches!(error, ClientError::Service(ServiceError::NotYetReceived { .. }))
         });
         let latency = error.is_none().then_some(elapsed_time);
-        let mut statistics = measurement.statistics.borrow_mut();
+        measurement.record_read_latency(arrival, choice, now, latency);
         if let Some(error) = error {
-            thread.counters.failed_reads.fetch_add(1, Relaxed);
             let error = match error {
                 // The client reports what was left of the timeout after the send delay.
                 ClientError::Timeout { .. } => ClientError::Timeout { timeout: READ_TIMEOUT },
                 error => error,
             };
             let prefix = if position >= lease { "under a lease: " } else { "" };
-            statistics.record_error(&format!("{prefix}{error}"), 1);
-        }
-        let phase = &mut statistics.phases[arrival.phase_index];
-        phase.send_delays.record(Some(send_delay));
-        if is_future {
-            return phase.future_reads.record(latency);
-        }
-        arrival.get_window(phase).reads.record(latency);
-        if is_hot_page {
-            phase.hot_page_reads.record(latency);
-        }
-        match age {
-            ReadAge::AfterWrite(_) => phase.reads_after_write.record(latency),
-            ReadAge::Leased(_) => phase.leased_reads.record(latency),
-            ReadAge::Past(_) | ReadAge::Future(_) => {}
-        }
-        if elapsed_time.as_secs_f64() * 1000.0 >= READ_P99_LIMIT_MS {
-            thread.counters.slow_reads.fetch_add(1, Relaxed);
+            measurement.statistics.borrow_mut().record_error(&format!("{prefix}{error}"), 1);
         }
     }
 
@@ -221,7 +245,13 @@ impl Session {
         let writer = self.writer.as_ref().expect("only writers get offers");
         let mut fill_offset = 0;
         while let Some(mut offer) = offers.recv().await {
-            let arrival = offer.arrival;
+            let (arrival, deadline) = (offer.arrival, offer.arrival.scheduled_at + SEND_TIMEOUT);
+            if Instant::now() >= deadline {
+                // Encoding the offers that a late thread drops would leave it no time for others.
+                let byte_count = offer.estimate_bytes(&measurement.thread.run);
+                measurement.record_offer(arrival, byte_count, false);
+                continue;
+            }
             let batch = BatchSeed::Phase {
                 phase_index: arrival.phase_index as u32,
                 writer_index: self.index,
@@ -241,25 +271,13 @@ impl Session {
                 fill_offset = next_fill_offset;
                 continue;
             }
-            let (sent_at, deadline) = (Instant::now(), arrival.scheduled_at + SEND_TIMEOUT);
-            let submission = if sent_at < deadline {
-                let submission = writer.submit(bytes, None);
-                timeout_at(deadline.into(), submission).await.ok()
-            } else {
-                None
-            };
-            let mut statistics = measurement.statistics.borrow_mut();
-            statistics.get_interval(arrival.scheduled_at - measurement.start).offered_bytes +=
-                byte_count;
-            let phase = &mut statistics.phases[arrival.phase_index];
-            phase.offered_bytes += byte_count;
-            match submission.transpose()? {
-                Some(outcome) => {
-                    fill_offset = next_fill_offset;
-                    // If the receiver has failed, its error ends this future too.
-                    let _ = sent_queue.send(SentAppend { offer, batch, sent_at, outcome });
-                }
-                None => arrival.get_window(phase).commits.record(None),
+            let sent_at = Instant::now();
+            let submission = timeout_at(deadline.into(), writer.submit(bytes, None)).await.ok();
+            measurement.record_offer(arrival, byte_count, submission.is_some());
+            if let Some(outcome) = submission.transpose()? {
+                fill_offset = next_fill_offset;
+                // If the receiver has failed, its error ends this future too.
+                let _ = sent_queue.send(SentAppend { offer, batch, sent_at, outcome });
             }
         }
         Ok(fill_offset)

@@ -15,9 +15,15 @@ use tokio::io::unix::AsyncFd;
 /// A thread with its own CPU polls through a shorter wait, because sleeping costs about as much.
 const POLLING_THRESHOLD: Duration = Duration::from_micros(150);
 
+/// A turn of the runtime that took under this many times the shortest one has found no work. One
+/// system call on a socket takes longer.
+const EMPTY_TURN_FACTOR: u32 = 3;
+
 pub(super) struct PreciseTimer {
     descriptor: AsyncFd<OwnedFd>,
     polling_threshold: Duration,
+    shortest_turn: Duration,
+    polling_time: Duration,
 }
 
 impl PreciseTimer {
@@ -30,21 +36,39 @@ impl PreciseTimer {
         Ok(Self {
             descriptor,
             polling_threshold: if has_own_cpu { POLLING_THRESHOLD } else { Duration::ZERO },
+            shortest_turn: Duration::from_micros(2),
+            polling_time: Duration::ZERO,
         })
     }
 
-    /// Lets the thread's other tasks run at least once, and until `deadline`.
-    pub async fn wait_until(&self, deadline: Instant) -> io::Result<()> {
+    /// Lets the thread's other tasks run at least once, and until `deadline`. Returns the time.
+    pub async fn wait_until(&mut self, deadline: Instant) -> io::Result<Instant> {
+        let mut now = Instant::now();
         loop {
-            let remaining_time = deadline.saturating_duration_since(Instant::now());
+            let remaining_time = deadline.saturating_duration_since(now);
             if remaining_time > self.polling_threshold {
                 self.sleep(remaining_time - self.polling_threshold / 2).await?;
+                now = Instant::now();
             } else {
                 tokio::task::yield_now().await;
+                let turn_start = std::mem::replace(&mut now, Instant::now());
+                self.record_turn(now - turn_start);
             }
-            if Instant::now() >= deadline {
-                return Ok(());
+            if now >= deadline {
+                return Ok(now);
             }
+        }
+    }
+
+    /// Returns the time that was spent polling without finding work since the last call.
+    pub fn take_polling_time(&mut self) -> Duration {
+        std::mem::take(&mut self.polling_time)
+    }
+
+    fn record_turn(&mut self, duration: Duration) {
+        self.shortest_turn = self.shortest_turn.min(duration);
+        if duration < EMPTY_TURN_FACTOR * self.shortest_turn {
+            self.polling_time += duration;
         }
     }
 

@@ -11,7 +11,7 @@ use super::{ArchiveReport, DrainReport, FaultReport, PhaseReport, Report, Window
 use crate::host::HostMeasurements;
 use crate::load::Batching;
 use crate::monitor::{Counter, Observations, Sample};
-use crate::statistics::{INTERVAL_SECONDS, Interval, LoadStatistics, Window};
+use crate::statistics::{INTERVAL_SECONDS, Interval, LoadStatistics, PhaseStatistics, Window};
 use crate::{CpuLayout, Options, Scales, Workload};
 
 /// `saved_rate_cv` uses windows of this many intervals, which is 100 ms.
@@ -128,6 +128,9 @@ impl Measurements {
         let growth_bytes = self.find_peak(&span, |sample| sample.disk_bytes) - initial_disk_bytes;
         let history_bytes =
             phase.changed_pages.compute_history_bytes(growth_bytes / u64::from(copies));
+        let client_busy_cpu_seconds =
+            phase.client_cpu_time.saturating_sub(phase.client_polling_time).as_secs_f64();
+        let sent_read_count = phase.send_delays.get_count() - phase.shed_read_count;
         PhaseReport {
             name: workload.phases[phase_index].name.clone(),
             start_seconds: span.start,
@@ -163,6 +166,7 @@ impl Measurements {
             worst_window_p99_ms: window_p99s.into_iter().flatten().reduce(f64::max),
             future_reads: phase.future_reads.get_count(),
             future_read_failures: phase.future_reads.failure_count,
+            shed_reads: phase.shed_read_count,
             send_delay_p99_ms: phase.send_delays.get_quantile_ms(0.99),
             server_read_p99_ms: self.estimate_server_p99_ms(&span),
             slow_reads: ReadWaitCounts {
@@ -173,6 +177,9 @@ impl Measurements {
             },
             standby_log_bytes: get_increase(Counter::StandbyLogBytes) as u64,
             client_cpu_seconds: phase.client_cpu_time.as_secs_f64(),
+            client_busy_cpu_seconds,
+            client_busy_cpu_micros_per_read: (sent_read_count > 0)
+                .then(|| client_busy_cpu_seconds * 1e6 / sent_read_count as f64),
             peak_apply_lag_bytes: self.find_peak(&span, |sample| sample.apply_lag_bytes),
             final_apply_lag_bytes: final_sample.map_or(0, |sample| sample.apply_lag_bytes),
             final_pending_pages: final_sample.map_or(0, |sample| sample.pending_page_count),
@@ -193,7 +200,7 @@ impl Measurements {
 
     fn list_windows(&self, workload: &Workload, phase_index: usize) -> Vec<WindowReport> {
         let phase_span = get_phase_span(workload, phase_index);
-        let windows = &self.load.phases[phase_index].windows;
+        let PhaseStatistics { windows, thread_stalls, .. } = &self.load.phases[phase_index];
         let summarize_window = |(index, window): (usize, &Window)| {
             let start = phase_span.start + index as f64;
             let span = start..if index + 1 == windows.len() { phase_span.end } else { start + 1.0 };
@@ -220,6 +227,7 @@ impl Measurements {
                 page_server_memory_bytes: self.find_peak(&span, |sample| sample.memory_bytes),
                 page_server_disk_bytes: self.find_peak(&span, |sample| sample.disk_bytes),
                 host_stall_ms: host_stall.as_micros() as f64 / 1000.0,
+                load_threads: thread_stalls.iter().map(|windows| windows[index]).collect(),
             }
         };
         windows.iter().enumerate().map(summarize_window).collect()

@@ -21,6 +21,7 @@ pub(crate) use build::Measurements;
 pub use holds::READ_P99_LIMIT_MS;
 
 use crate::error::{IoContext, Result};
+use crate::statistics::ThreadStalls;
 use crate::{Action, CpuLayout, Options, Workload};
 
 #[derive(Clone, Debug, Serialize)]
@@ -86,11 +87,14 @@ pub struct PhaseReport {
     pub worst_window_p99_ms: Option<f64>,
     pub future_reads: u64,
     pub future_read_failures: u64,
+    pub shed_reads: u64,
     pub send_delay_p99_ms: Option<f64>,
     pub server_read_p99_ms: Option<f64>,
     pub slow_reads: ReadWaitCounts,
     pub standby_log_bytes: u64,
     pub client_cpu_seconds: f64,
+    pub client_busy_cpu_seconds: f64,
+    pub client_busy_cpu_micros_per_read: Option<f64>,
     pub peak_apply_lag_bytes: u64,
     pub final_apply_lag_bytes: u64,
     pub final_pending_pages: u64,
@@ -152,6 +156,7 @@ pub struct WindowReport {
     pub page_server_memory_bytes: u64,
     pub page_server_disk_bytes: u64,
     pub host_stall_ms: f64,
+    pub load_threads: Vec<ThreadStalls>,
 }
 
 impl Report {

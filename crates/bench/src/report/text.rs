@@ -75,6 +75,7 @@ const PHASE_ROWS: &[PhaseRow] = &[
     }),
     ("Log replica CPU", |phase| format_rate(phase, phase.log_server_cpu_seconds, " cores")),
     ("Client CPU", |phase| format_rate(phase, phase.client_cpu_seconds, " cores")),
+    ("Client CPU, busy", |phase| format_rate(phase, phase.client_busy_cpu_seconds, " cores")),
 ];
 
 impl Report {
