@@ -130,7 +130,12 @@ impl LogReader {
         let result = if self.position < self.store.log_start {
             self.store.load_initial_wal(self.position).await.map(|batch| vec![batch])
         } else {
-            self.store.get_archive().read_batches(self.position).await.map_err(ComputeError::from)
+            self.store
+                .get_archive()
+                .await?
+                .read_batches(self.position)
+                .await
+                .map_err(ComputeError::from)
         };
         self.archived_batches = match result {
             Err(ComputeError::Archive(ArchiveError::Expired { .. })) => {

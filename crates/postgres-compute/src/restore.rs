@@ -77,7 +77,7 @@ impl RestoredDatabase {
                     "cannot restore the unlogged tables: {error}. An earlier position, before the \
                      shutdown checkpoint at {start}, needs none of that shutdown's files"
                 ),
-                result => result?,
+                result => drop(result?),
             }
         }
         Ok(Some(Self { source, snapshot, chunk_directory }))

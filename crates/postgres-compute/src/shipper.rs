@@ -67,7 +67,10 @@ impl WalShipper {
         store: &MetadataStore,
         identity: WalIdentity,
     ) -> Result<Self> {
-        store.record_epoch(client).await?;
+        // The primary that has set a record in this epoch has recorded the epoch too.
+        if store.read_complete_record().await?.is_none() {
+            store.record_epoch(client).await?;
+        }
         let writer = client.open_persistent_exclusive_writer().await?;
         writer.keep_session_on_drop();
         let saved = find_last_record_end(Some(client), store, writer.get_initial_log_end()).await?;

@@ -45,7 +45,7 @@ pub async fn confirm_archive(context: &NodeContext) -> Result<()> {
     let start_time = Instant::now();
     loop {
         refresh_archive(context).await?;
-        let id = context.store.get_archive().get_id();
+        let id = context.store.get_archive().await?.get_id();
         let Some(expected_id) = find_log_archive_id(context).await?.filter(|other| *other != id)
         else {
             return Ok(());
@@ -60,12 +60,21 @@ pub async fn confirm_archive(context: &NodeContext) -> Result<()> {
     }
 }
 
+/// Like [`confirm_archive`], but uses the archive only if the node is known to have opened another
+/// than the log replicas. The first upload confirms one that is unreachable now.
+pub async fn confirm_opened_archive(context: &NodeContext) -> Result<()> {
+    match (context.store.find_archive_id(), find_log_archive_id(context).await?) {
+        (Some(id), Some(expected_id)) if id != expected_id => confirm_archive(context).await,
+        _ => Ok(()),
+    }
+}
+
 async fn refresh_archive(context: &NodeContext) -> Result<()> {
     let NodeContext { store, archive_watcher: watcher, .. } = context;
-    let (config, current_archive) = (watcher.config.borrow().clone(), store.get_archive());
+    let (config, current_id) = (watcher.config.borrow().clone(), store.find_archive_id());
     let adopt_archive = |archive: Archive, config| {
         // A concurrent call may have adopted a later one.
-        if store.get_archive().get_id() == current_archive.get_id() {
+        if store.find_archive_id() == current_id {
             tracing::info!(id = %archive.get_id(), "opened the archive again");
             store.replace_archive(archive);
             watcher.config.send_replace(config);
@@ -79,7 +88,7 @@ async fn refresh_archive(context: &NodeContext) -> Result<()> {
         && find_log_archive_id(context).await? == Some(archive.get_id())
     {
         adopt_archive(archive, new_config);
-    } else if current_archive.check_identity().await.is_err() {
+    } else if store.get_archive().await?.check_identity().await.is_err() {
         adopt_archive(Archive::open(&config).await?, config);
     }
     Ok(())

@@ -24,25 +24,31 @@ use super::slot_files::{install_replication_files, upload_replication_files};
 use super::slot_limits::check_slots;
 use super::tls_fallback;
 use super::user_files::{UserFiles, upload_user_files};
-use super::{NodeContext, archive_watcher};
+use super::{NodeContext, archive_watcher, state_log};
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{
-    Contents, DurableState, FileKind, FileSet, FileVersion, MetadataStore, PIECE_BYTES, PrimaryId,
-    ProtectedChunks, Snapshot, StateVersion, compute_digests, list_changed_paths, list_chunks,
-    list_node_files,
+    Contents, DurableState, FileKind, FileSet, FileVersion, LogRecord, MetadataStore, PIECE_BYTES,
+    PrimaryId, ProtectedChunks, Snapshot, StateVersion, compute_digests, list_changed_paths,
+    list_chunks, list_node_files,
 };
 
 /// How often configuration files are checked for edits.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often all other small files are.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
-/// How long PostgreSQL waits for the archive before its statement fails.
+/// How long PostgreSQL waits for a save before its statement fails.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a saved change of the configuration also waits for its upload. A read node with a
+/// reader's credential sees only the archive.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct DurableFiles {
     user_files: UserFiles,
     checker: ConfigurationChecker,
+    /// The local user files from which the state resulted, including invalid edits. It is locked
+    /// before `published`, and while those files are uploaded, which the save of a slot is spared.
+    checked_digests: Mutex<BTreeMap<String, u64>>,
     /// Present once the node has taken over.
     published: Mutex<Option<PublishedState>>,
     /// Separate from `published`, which is locked during a save.
@@ -60,18 +66,16 @@ enum SaveOutcome {
 struct PublishedState {
     state: DurableState,
     version: StateVersion,
-    /// Above that of `version` after a failure, when the archive may hold a later state.
+    /// Above that of `version` after a failure, when a later state may have been saved.
     attempted_sequence: u64,
-    /// The local user files from which `state` resulted, including invalid edits.
-    checked_digests: BTreeMap<String, u64>,
     busy_files: BusyFileMonitor,
 }
 
 impl DurableFiles {
     pub fn new(user_files: UserFiles, launcher: Launcher) -> Result<Self> {
         let checker = ConfigurationChecker::new(launcher, user_files.data_directory.clone())?;
-        let (published, primary, configuration_version) = Default::default();
-        Ok(Self { user_files, checker, published, primary, configuration_version })
+        let (checked_digests, published, primary, configuration_version) = Default::default();
+        Ok(Self { user_files, checker, checked_digests, published, primary, configuration_version })
     }
 
     pub fn get_configuration_version(&self) -> u64 {
@@ -111,24 +115,32 @@ pub async fn load_state(store: &MetadataStore, snapshot: &Snapshot) -> Result<Du
     Ok(state.unwrap_or(DurableState { user_files, ..DurableState::default() }))
 }
 
-/// Fences the previous primary in the log and in the archive, and writes its last files to the data
-/// directory. Returns the end of its WAL.
+/// Fences the previous primary, and writes its last files to the data directory. Returns the end of
+/// its WAL. It needs the archive only if the log has no complete record.
 pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let NodeContext { store, durable_files, .. } = context;
-    archive_watcher::confirm_archive(context).await?;
+    match store.read_complete_record().await? {
+        Some(_) => archive_watcher::confirm_opened_archive(context).await?,
+        None => archive_watcher::confirm_archive(context).await?,
+    }
+    let mut checked_digests = durable_files.checked_digests.lock().await;
     let mut published = durable_files.published.lock().await;
     // A state that the node cannot use is refused before the fence.
     let state = load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
     check_slots(context, &state.replication_files).await?;
     store.check_stream_end(context.client.get_saved_position().await?).await?;
     context.metadata_backup.prepare_takeover().await?;
-    let predecessor = store.find_last_primary().await?;
+    let predecessor = find_predecessor(store).await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;
     store.check_stream_end(log_end).await?;
-    let has_all_wal = has_wal_of_earlier_epochs(context, predecessor, log_end).await?;
-    let primary = store.register_primary(predecessor, writer).await?;
+    let (primary, record) = (PrimaryId::new(predecessor, writer), store.read_log_record().await?);
+    let mut has_all_wal = true;
+    if !record.as_ref().is_some_and(LogRecord::is_complete) {
+        has_all_wal = has_wal_of_earlier_epochs(context, predecessor, log_end).await?;
+        store.register_primary(primary).await?;
+        store.delete_manifests_after(primary, log_end).await?;
+    }
     durable_files.primary.send_replace(Some(primary));
-    store.delete_manifests_after(primary, log_end).await?;
     let snapshot = store.load_snapshot(log_end).await?;
     let mut state = load_state(store, &snapshot).await?;
     if !state.replication_files.is_empty()
@@ -144,18 +156,17 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     state.saved_position = log_end;
     // From here on, no unacknowledged change of the previous primary can take effect.
     let version = StateVersion { primary, sequence: 0 };
-    store_state(context, version, &state, true).await?;
+    state_log::commit_first_state(context, version, &state, record).await?;
     durable_files.user_files.merge_cluster_files(store, &state.user_files).await?;
     install_replication_files(context, &state.replication_files).await?;
-    let checked_digests = compute_digests(&state.user_files);
+    *checked_digests = compute_digests(&state.user_files);
     *published = Some(PublishedState {
         state,
         version,
         attempted_sequence: 0,
-        checked_digests,
         busy_files: BusyFileMonitor::default(),
     });
-    drop(published);
+    drop((checked_digests, published));
     if let Err(error) = save_files(context, None, None).await {
         abandon_takeover(context).await;
         return Err(error);
@@ -163,9 +174,19 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     Ok(log_end)
 }
 
+async fn find_predecessor(store: &MetadataStore) -> Result<Option<PrimaryId>> {
+    let record = store.read_log_record().await?;
+    let logged_primary = record.as_ref().map(|record| record.state.version.primary);
+    if record.is_some_and(|record| record.is_complete()) {
+        return Ok(logged_primary);
+    }
+    Ok(store.find_last_primary().await?.max(logged_primary))
+}
+
 /// Runs if the node stays a read node after [`take_over`]. Its changes are then its own again.
 pub async fn abandon_takeover(context: &NodeContext) {
     *context.durable_files.published.lock().await = None;
+    state_log::abandon_takeover(context);
 }
 
 /// Returns whether the last primary before the current epoch shut down cleanly at or before
@@ -197,7 +218,7 @@ async fn is_of_earlier_epoch(context: &NodeContext, position: Position) -> Resul
     Ok(epoch != lineage.get_epoch())
 }
 
-/// Fails unless the node is the last primary that has registered in the archive.
+/// Fails if a later primary has registered in the archive, or has set the log's record.
 pub async fn check_registration(context: &NodeContext) -> Result<()> {
     let Some(primary) = *context.durable_files.primary.borrow() else {
         refuse!("the node is not the primary");
@@ -210,10 +231,15 @@ pub async fn handle_request(context: &NodeContext, change: FileChange) -> u64 {
     let result =
         tokio::time::timeout(REQUEST_TIMEOUT, save_files(context, Some(change), None)).await;
     match result.unwrap_or_else(|error| Err(std::io::Error::from(error).into())) {
-        Ok(SaveOutcome::Saved) => 0,
+        Ok(SaveOutcome::Saved) if change == FileChange::Slot => 0,
+        Ok(SaveOutcome::Saved) => {
+            let _ =
+                tokio::time::timeout(UPLOAD_TIMEOUT, state_log::upload_saved_state(context)).await;
+            0
+        }
         Ok(SaveOutcome::InvalidConfiguration) => INVALID_CONFIGURATION,
         Err(error) => {
-            tracing::error!(?change, %error, "cannot save a changed file in the archive");
+            tracing::error!(?change, %error, "cannot save a changed file");
             FAILURE
         }
     }
@@ -234,7 +260,7 @@ pub async fn save_edits(context: Arc<NodeContext>) -> Result<()> {
             .collect();
         if versions != saved_versions || save_time.elapsed() >= SAVE_INTERVAL {
             if let Err(error) = save_files(&context, None, None).await {
-                tracing::warn!(%error, "cannot save edited files in the archive");
+                tracing::warn!(%error, "cannot save edited files");
             }
             (saved_versions, save_time) = (versions, Instant::now());
         }
@@ -253,22 +279,32 @@ pub async fn save_all_files(context: &NodeContext, snapshot: &mut Snapshot) -> R
     save_files(context, None, Some(&large_files)).await?;
     let (version, user_files) = get_published_files(context).await?;
     (snapshot.state_version, snapshot.user_files) = (Some(version), user_files);
-    Ok(())
+    // An archive that has a snapshot without its state counts as damaged.
+    state_log::upload_saved_state(context).await
 }
 
 /// Returns the chunks that the durable state refers to, or may soon.
 pub async fn list_protected_chunks(context: &NodeContext) -> Result<ProtectedChunks> {
-    let published = context.durable_files.published.lock().await;
-    let Some(PublishedState { state, version, .. }) = &*published else {
-        refuse!("the node is not the primary");
+    let list_state_chunks = |state: &DurableState| {
+        Vec::from_iter(state.list_file_sets().into_iter().flat_map(list_chunks))
     };
-    let archived_state = context.store.load_state(Some(*version)).await?;
-    let chunks = (archived_state.iter().chain([state]))
-        .flat_map(DurableState::list_file_sets)
-        .flat_map(list_chunks)
-        .collect();
-    let next_chunk = context.store.get_next_chunk();
-    Ok(ProtectedChunks { primary: version.primary, chunks, next_chunk })
+    let mut protected = {
+        let _checked_digests = context.durable_files.checked_digests.lock().await;
+        let published = context.durable_files.published.lock().await;
+        let Some(PublishedState { state, version, .. }) = &*published else {
+            refuse!("the node is not the primary");
+        };
+        let chunks = state_log::list_unarchived_chunks(context)?;
+        let chunks = chunks.into_iter().chain(list_state_chunks(state)).collect();
+        ProtectedChunks {
+            primary: version.primary,
+            chunks,
+            next_chunk: context.store.get_next_chunk(),
+        }
+    };
+    let archived_state = context.store.load_archived_state(None).await?;
+    protected.chunks.extend(archived_state.iter().flat_map(list_state_chunks));
+    Ok(protected)
 }
 
 async fn get_published_files(context: &NodeContext) -> Result<(StateVersion, FileSet)> {
@@ -276,21 +312,6 @@ async fn get_published_files(context: &NodeContext) -> Result<(StateVersion, Fil
         Some(published) => Ok((published.version, published.state.user_files.clone())),
         None => refuse!("the node is not the primary"),
     }
-}
-
-/// Writes `state` to the archive and the local copy, and its user files to the history if requested.
-async fn store_state(
-    context: &NodeContext,
-    version: StateVersion,
-    state: &DurableState,
-    records_history: bool,
-) -> Result<()> {
-    let store = &context.store;
-    store.store_state(version, state.clone()).await?;
-    if records_history {
-        store.record_user_files(state.saved_position, version, state.user_files.clone()).await?;
-    }
-    context.metadata_backup.save_state(version, state).await
 }
 
 /// `change` is what PostgreSQL waits for, if anything. With `large_files`, the state is written
@@ -301,52 +322,36 @@ async fn save_files(
     large_files: Option<&FileSet>,
 ) -> Result<SaveOutcome> {
     let NodeContext { store, durable_files, .. } = context;
-    let mut published = durable_files.published.lock().await;
+    let mut last_checked_digests = match change {
+        Some(FileChange::Slot) => None,
+        _ => Some(durable_files.checked_digests.lock().await),
+    };
+    let state =
+        durable_files.published.lock().await.as_ref().map(|published| published.state.clone());
     // A read node's changes stay in its directory.
-    let Some(published) = &mut *published else { return Ok(SaveOutcome::Saved) };
-    let mut state = published.state.clone();
-    let mut checked_digests = published.checked_digests.clone();
-    let mut reusable = state.clone();
-    let mut removes_tls_fallback = false;
+    let Some(DurableState { mut user_files, mut replication_files, .. }) = state else {
+        return Ok(SaveOutcome::Saved);
+    };
     if large_files.is_some() {
-        store.retain_complete_files(&mut reusable.user_files).await?;
-        store.retain_complete_files(&mut reusable.replication_files).await?;
+        store.retain_complete_files(&mut replication_files).await?;
     }
-    if change != Some(FileChange::Slot) {
-        let is_alter_system = change == Some(FileChange::AlterSystem);
-        if is_alter_system {
-            tls_fallback::create_file(context, &durable_files.checker, &state.user_files).await?;
-        }
-        let edited =
-            upload_user_files(context, &state.user_files, &reusable.user_files, large_files)
-                .await?;
-        checked_digests = compute_digests(&edited);
-        for (path, contents) in &mut state.user_files {
-            if checked_digests.get(path) == Some(&contents.compute_digest()) {
-                *contents = edited[path].clone();
-            }
-        }
-        if checked_digests != published.checked_digests || large_files.is_some() || change.is_some()
-        {
-            let checker = &durable_files.checker;
-            state.user_files =
-                checker.exclude_invalid_edits(store, state.user_files, edited).await?;
-            removes_tls_fallback =
-                tls_fallback::exclude_unneeded_file(store, checker, &mut state.user_files).await?
-                    && checked_digests.remove(tls_fallback::FILE_NAME).is_some();
-        }
-        let auto_configuration = state.user_files.get(AUTO_CONFIGURATION_PATH);
-        if is_alter_system
-            && auto_configuration.map(Contents::compute_digest).as_ref()
-                != checked_digests.get(AUTO_CONFIGURATION_PATH)
-        {
+    let mut edits = None;
+    if let Some(digests) = &last_checked_digests {
+        edits = apply_edits(context, change, large_files, digests, &mut user_files).await?;
+        if edits.is_none() {
             return Ok(SaveOutcome::InvalidConfiguration);
         }
     }
+    let mut published = durable_files.published.lock().await;
+    let Some(published) = &mut *published else { return Ok(SaveOutcome::Saved) };
+    let mut state = published.state.clone();
+    if edits.is_some() {
+        state.user_files = user_files;
+    }
     // Until the end of recovery, a promotion is still recreating the slots.
     if context.flusher.get_saved_position().is_some() {
-        state.replication_files =
-            upload_replication_files(context, &reusable.replication_files).await?;
+        let reusable = large_files.map_or(&state.replication_files, |_| &replication_files);
+        state.replication_files = upload_replication_files(context, reusable).await?;
     }
     let [digests, published_digests] = [&state, &published.state]
         .map(|state| [&state.user_files, &state.replication_files].map(compute_digests));
@@ -361,7 +366,7 @@ async fn save_files(
         state.saved_position = context.flusher.get_saved_position().unwrap_or(state.saved_position);
         published.attempted_sequence += 1;
         let version = StateVersion { sequence: published.attempted_sequence, ..published.version };
-        store_state(context, version, &state, records_history).await?;
+        state_log::commit_state(context, version, &state, records_history).await?;
         published.busy_files.record_changes(changed_paths);
         durable_files.user_files.write_baseline(store, &state.user_files).await?;
         (published.state, published.version) = (state, version);
@@ -370,11 +375,56 @@ async fn save_files(
         });
         durable_files.configuration_version.fetch_add(new.ne(old).into(), Relaxed);
     }
-    if removes_tls_fallback {
+    let (Some(edits), Some(last_checked_digests)) = (edits, &mut last_checked_digests) else {
+        return Ok(SaveOutcome::Saved);
+    };
+    if edits.removes_tls_fallback {
         tls_fallback::remove_file(&context.data_directory)?;
     }
     let has_rejected_edit = change == Some(FileChange::Edit)
-        && checked_digests != compute_digests(&published.state.user_files);
-    published.checked_digests = checked_digests;
+        && edits.checked_digests != compute_digests(&published.state.user_files);
+    **last_checked_digests = edits.checked_digests;
     Ok(if has_rejected_edit { SaveOutcome::InvalidConfiguration } else { SaveOutcome::Saved })
+}
+
+struct AppliedEdits {
+    checked_digests: BTreeMap<String, u64>,
+    removes_tls_fallback: bool,
+}
+
+/// Uploads the user's local files, and applies their valid edits to `user_files`. Returns `None` if
+/// `change` is an `ALTER SYSTEM` with which PostgreSQL would not start.
+async fn apply_edits(
+    context: &NodeContext,
+    change: Option<FileChange>,
+    large_files: Option<&FileSet>,
+    last_checked_digests: &BTreeMap<String, u64>,
+    user_files: &mut FileSet,
+) -> Result<Option<AppliedEdits>> {
+    let (store, checker) = (&context.store, &context.durable_files.checker);
+    let mut reusable = user_files.clone();
+    if large_files.is_some() {
+        store.retain_complete_files(&mut reusable).await?;
+    }
+    let is_alter_system = change == Some(FileChange::AlterSystem);
+    if is_alter_system {
+        tls_fallback::create_file(context, checker, user_files).await?;
+    }
+    let edited = upload_user_files(context, user_files, &reusable, large_files).await?;
+    let (mut checked_digests, mut removes_tls_fallback) = (compute_digests(&edited), false);
+    for (path, contents) in &mut *user_files {
+        if checked_digests.get(path) == Some(&contents.compute_digest()) {
+            *contents = edited[path].clone();
+        }
+    }
+    if checked_digests != *last_checked_digests || large_files.is_some() || change.is_some() {
+        *user_files = checker.exclude_invalid_edits(store, user_files.clone(), edited).await?;
+        removes_tls_fallback = tls_fallback::exclude_unneeded_file(store, checker, user_files)
+            .await?
+            && checked_digests.remove(tls_fallback::FILE_NAME).is_some();
+    }
+    let auto_digest = user_files.get(AUTO_CONFIGURATION_PATH).map(Contents::compute_digest);
+    let is_valid =
+        !is_alter_system || auto_digest.as_ref() == checked_digests.get(AUTO_CONFIGURATION_PATH);
+    Ok(is_valid.then_some(AppliedEdits { checked_digests, removes_tls_fallback }))
 }

@@ -80,7 +80,7 @@ impl EarlierCopy {
             return Ok(false);
         }
         let log_end = client.get_saved_position().await?;
-        let start = self.shared_end.max(store.get_archive().read_log_start().await?);
+        let start = self.shared_end.max(store.get_archive().await?.read_log_start().await?);
         let marker_path = get_primary_marker_path(data_directory, self.epoch);
         if start >= log_end || !marker_path.try_exists().with_path(&marker_path)? {
             return Ok(self.shared_end == log_end);

@@ -27,6 +27,8 @@ use crate::wal_directory::WalDirectory;
 
 const COPY_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// After this long, a start continues without the archive.
+const ARCHIVE_OPEN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
 pub struct MetadataBackup {
@@ -50,16 +52,34 @@ impl MetadataBackup {
         Ok(Self { client, store, epoch, copy, redo_start, has_retained_wal })
     }
 
-    /// Publishes the copy if the archive has no snapshot. `directory` must still have the previous
-    /// run's data directory.
+    /// Publishes the log replicas' copy, or else this one, if the archive has no snapshot.
+    /// `directory` must still have the previous run's data directory.
     pub async fn populate_empty_archive(
         &self,
         directory: &NodeDirectory,
         accepts_outdated_copy: bool,
     ) -> Result<()> {
         let Self { client, store, copy, .. } = self;
+        let record = store.read_log_record().await?;
+        if let Some(record) = record.as_ref().filter(|record| record.is_complete()) {
+            let _ = tokio::time::timeout(ARCHIVE_OPEN_TIMEOUT, store.get_archive()).await;
+            if store.find_archive_id().is_none_or(|id| id == record.snapshots[0].1.archive_id) {
+                return Ok(());
+            }
+        }
         if !store.list_consistent_positions().await?.is_empty() {
             return Ok(());
+        }
+        if let Some(record) = &record {
+            // Only this copy has the old WAL of slots, and large unlogged tables.
+            let archive_start = store.get_archive().await?.read_log_start().await?;
+            tolerate_local_failure(
+                copy.wal.lock().await.publish_before(store, archive_start).await,
+            )?;
+            tolerate_local_failure(copy.publish_shutdown_chunks(store).await)?;
+            if store.publish_replica_copies(record).await? {
+                return Ok(());
+            }
         }
         let earlier = match (copy.read_snapshot().await?, copy.read_state().await?) {
             (Some(_), Some(_)) => None,
@@ -95,7 +115,7 @@ impl MetadataBackup {
             copy.wal.lock().await.add_prefix(&*source.wal.lock().await, shared_end).await?;
             state.saved_position = state.saved_position.min(shared_end);
         }
-        let archive_start = store.get_archive().read_log_start().await?;
+        let archive_start = store.get_archive().await?.read_log_start().await?;
         match self.copy_wal(redo_start..archive_start).await {
             Err(error) if is_expired(&error) && is_current => {
                 self.copy_unsynced_wal(
@@ -136,7 +156,7 @@ impl MetadataBackup {
 
     /// Gives a new archive what the running primary's next snapshot will not contain.
     pub async fn publish_wal_and_state(&self) -> Result<()> {
-        let archive_start = self.store.get_archive().read_log_start().await?;
+        let archive_start = self.store.get_archive().await?.read_log_start().await?;
         let redo_start = self.redo_start.borrow().unwrap_or(archive_start);
         tolerate_local_failure(self.copy_wal(redo_start..archive_start).await)?;
         let result = self.copy.wal.lock().await.publish_before(&self.store, archive_start).await;

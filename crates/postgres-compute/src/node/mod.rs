@@ -31,6 +31,7 @@ mod service;
 mod slot_files;
 mod slot_limits;
 mod slru_history;
+mod state_log;
 mod tls_fallback;
 mod user_files;
 mod wal_history;
@@ -72,13 +73,12 @@ use self::publisher::Publisher;
 use self::service::Heartbeat;
 use self::slot_limits::SlotLimits;
 use self::slru_history::SlruHistory;
+use self::state_log::StateLog;
 use self::user_files::UserFiles;
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, refuse};
 use crate::replication::sender::Feedback;
-use crate::snapshot::{
-    MetadataStore, ShutdownFiles, create_relation_files, is_damage, run_blocking,
-};
+use crate::snapshot::{MetadataStore, ShutdownFiles, create_relation_files, run_blocking};
 
 /// What a compute node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +125,7 @@ struct NodeContext {
     page_cache: Option<Arc<PageCache>>,
     flusher: WalFlusher,
     durable_files: DurableFiles,
+    state_log: StateLog,
     file_inventory: FileInventory,
     publisher: Mutex<Publisher>,
     archive_watcher: ArchiveWatcher,
@@ -214,7 +215,7 @@ impl ComputeNode {
         progress: &watch::Sender<StartStep>,
         may_repeat: bool,
     ) -> Result<Option<Self>> {
-        let store = MetadataStore::open(config).await?;
+        let store = MetadataStore::open_lazily(config)?;
         let directory = NodeDirectory::create(&options.directory, &installation.account)?;
         let page_cache = page_cache::create_cache(&directory.path, options.page_cache_size)?;
         let client = Client::with_state_directory(config, &directory.path)?;
@@ -262,7 +263,7 @@ impl ComputeNode {
         let identity = snapshot.identity;
         let slru_history = SlruHistory::new(&store, &data_directory, &snapshot.files);
         let file_inventory = FileInventory::open(&data_directory, &snapshot)?;
-        let publisher = Publisher::new(&snapshot.files, store.get_archive().get_id()).into();
+        let publisher = Publisher::new(&store, &snapshot.files).await?.into();
         let context = Arc::new(NodeContext {
             client,
             store,
@@ -272,6 +273,7 @@ impl ComputeNode {
             page_cache: page_cache.clone(),
             flusher,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
+            state_log: StateLog::default(),
             file_inventory,
             publisher,
             archive_watcher: ArchiveWatcher::new(config, options.config_path.clone()),
@@ -334,11 +336,14 @@ impl ComputeNode {
         let start_position = download.download_wal(target, target).await?;
         if options.role == Role::Primary {
             download.summary.check_completeness()?;
-            if !has_shutdown_files && let Some(start) = download.summary.final_shutdown {
-                match context.store.check_shutdown_manifest(start..target).await {
-                    Err(error) if is_damage(&error) => ShutdownFiles::refuse_start(error)?,
-                    result => result?,
+            if !has_shutdown_files
+                && let Some(start) = download.summary.final_shutdown
+                && publisher::record_last_shutdown(&context, start..target).await?
+            {
+                if may_repeat {
+                    return Ok(None);
                 }
+                ShutdownFiles::refuse_start("the last shutdown's snapshot is unusable")?;
             }
         }
         // The takeover has merged the previous primary's last edits.
@@ -376,6 +381,7 @@ impl ComputeNode {
         };
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(durable_files::save_edits(context.clone()));
+        tasks.spawn(state_log::upload_states(context.clone()));
         tasks.spawn(publisher::publish_checkpoints(context.clone()));
         tasks.spawn(file_inventory::check_periodically(context.clone()));
         tasks.spawn(archive_watcher::watch_archive(context.clone()));

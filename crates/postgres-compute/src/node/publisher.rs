@@ -4,6 +4,7 @@
 //! holds no trace of WAL that a crash or a fence could still discard.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,11 +14,12 @@ use surgepage_postgres::Lsn;
 use uuid::Uuid;
 
 use super::archive_watcher::watch_archive;
-use super::{NodeContext, durable_files};
+use super::{NodeContext, durable_files, state_log};
 use crate::control_file::ControlFile;
 use crate::error::{Result, refuse};
 use crate::snapshot::{
-    ChunkReferences, FileKind, FileSet, ShutdownFiles, Snapshot, list_node_files,
+    ChunkReferences, FileKind, FileSet, MetadataStore, ShutdownFiles, Snapshot, is_damage,
+    list_node_files,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,8 +52,7 @@ pub async fn publish_checkpoints(context: Arc<NodeContext>) -> Result<()> {
         let is_primary =
             context.flusher.get_saved_position().is_some() && control_file.is_in_production();
         let configuration_version = context.durable_files.get_configuration_version();
-        let version =
-            Some((checkpoint, configuration_version, context.store.get_archive().get_id()));
+        let version = Some((checkpoint, configuration_version, context.store.find_archive_id()));
         // No replay would remove the dropped relations that the checkpoint is still removing.
         let is_complete = completed_redo_start >= control_file.get_redo_start();
         if !is_primary || !is_complete || version == published_version {
@@ -100,6 +101,10 @@ async fn retry_shutdown_snapshot(context: &NodeContext) -> Result<()> {
                 %error,
                 "cannot archive the shutdown; retrying. Another signal ends the node as a crash would"
             ),
+            Err(crate::ComputeError::Client(error)) if error.is_retryable() => tracing::warn!(
+                %error,
+                "cannot record the shutdown; retrying. Another signal ends the node as a crash would"
+            ),
             Err(error) if context.directory_owner.handle_denied_access(&error).await => {
                 tracing::warn!(
                     %error,
@@ -115,15 +120,36 @@ async fn retry_shutdown_snapshot(context: &NodeContext) -> Result<()> {
     Ok(())
 }
 
+/// Runs after a takeover if the WAL ends with the shutdown `checkpoint`, whose files the node lacks.
+/// Returns whether the archive has them, so that a new start gets them. Fails if they are lost.
+pub async fn record_last_shutdown(
+    context: &NodeContext,
+    checkpoint: Range<Position>,
+) -> Result<bool> {
+    let (store, consistent) = (&context.store, checkpoint.end);
+    match store.check_shutdown_manifest(checkpoint).await {
+        Ok(Some((name, snapshot))) => {
+            let description = store.describe_snapshot(name, &snapshot, consistent).await?;
+            state_log::commit_snapshot(context, description).await.map(|()| true)
+        }
+        Err(error) if is_damage(&error) => ShutdownFiles::refuse_start(error).map(|()| false),
+        result => result.map(|_| false),
+    }
+}
+
 impl Publisher {
     /// Takes the `restored_files` of the snapshot from which the node started.
-    pub fn new(restored_files: &FileSet, archive_id: Uuid) -> Self {
-        Self {
+    pub async fn new(store: &MetadataStore, restored_files: &FileSet) -> Result<Self> {
+        let archive_id = match store.read_complete_record().await? {
+            Some(record) => store.find_archive_id().unwrap_or(record.snapshots[0].1.archive_id),
+            None => store.get_archive().await?.get_id(),
+        };
+        Ok(Self {
             archive_id,
             previous_files: select_reusable_files(restored_files),
             has_inherited_files: true,
             ..Self::default()
-        }
+        })
     }
 
     async fn publish_running_snapshot(
@@ -164,23 +190,25 @@ impl Publisher {
         snapshot: Snapshot,
         consistent: Position,
     ) -> Result<()> {
-        let archive = context.store.get_archive();
+        let archive = context.store.get_archive().await?;
         archive.check_identity().await?;
         if archive.get_id() != self.archive_id {
             let reason = "the archive was replaced while the snapshot's chunks were uploaded";
             return Err(ArchiveError::Invalid(reason.to_owned()).into());
         }
-        context.store.publish_snapshot(snapshot.clone(), consistent).await?;
-        if snapshot.shutdown.is_some() {
+        let name = context.store.publish_snapshot(snapshot.clone(), consistent).await?;
+        if snapshot.shutdown.is_some() && !context.store.is_log_record_supported().await? {
             // A primary that has registered by now may have started without the unlogged tables.
             durable_files::check_registration(context).await?;
         }
+        let description = context.store.describe_snapshot(name, &snapshot, consistent).await?;
+        state_log::commit_snapshot(context, description).await?;
         context.metadata_backup.save_snapshot(&snapshot, consistent).await
     }
 
     /// Prepares the first snapshot in an archive that has replaced the previous one.
     async fn adopt_new_archive(&mut self, context: &NodeContext) -> Result<()> {
-        let archive_id = context.store.get_archive().get_id();
+        let archive_id = context.store.get_archive().await?.get_id();
         if archive_id != self.archive_id {
             // The new archive has no registration yet that would fence this node.
             if !context.flusher.confirm_sole_writer(&context.client).await? {
@@ -200,6 +228,8 @@ impl Publisher {
         control_file: ControlFile,
     ) -> Result<Snapshot> {
         let NodeContext { store, data_directory, .. } = context;
+        // The first upload confirms that this is the archive of the log replicas.
+        state_log::upload_saved_state(context).await?;
         self.adopt_new_archive(context).await?;
         if self.has_inherited_files {
             // The previous primary may still be deleting the chunks of older snapshots.

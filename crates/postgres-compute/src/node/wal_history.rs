@@ -185,7 +185,7 @@ pub async fn pin_retained_wal(context: Arc<NodeContext>) -> Result<()> {
         }
         let write_pins = async {
             durable_files::check_registration(&context).await?;
-            context.store.get_archive().set_log_pin("postgres-wal", start).await?;
+            context.store.get_archive().await?.set_log_pin("postgres-wal", start).await?;
             match snapshot_start {
                 Some(start) => context.store.pin_snapshot_wal(start).await,
                 None => Ok(()),

@@ -47,20 +47,18 @@ pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -
         source.check_unchanged()?;
         let writer = fence_stalled_nodes(&client, position).await?;
         // Their states have an older snapshot's configuration, which would override this one's.
+        let result = store.clear_log_record(writer.get_id()).await;
+        close_writer(&writer).await;
+        result?;
         store.delete_states_before(writer.get_id().0).await?;
         store.publish_snapshot(snapshot, position).await?;
     } else {
         // A stream that still runs would move the end.
-        position = fence_writers(&client).await?.get_initial_log_end();
+        let writer = client.open_exclusive_writer().await?;
+        close_writer(&writer).await;
+        position = writer.get_initial_log_end();
     }
     store.store_stream_end(Some(StreamEnd { position, data_directory })).await.map(|()| position)
-}
-
-/// Fences every writer, and returns the closed session that did so.
-async fn fence_writers(client: &Client) -> Result<Writer> {
-    let writer = client.open_exclusive_writer().await?;
-    close_writer(&writer).await;
-    Ok(writer)
 }
 
 /// Fences the compute nodes that have taken over at `log_end` and have written no WAL yet. One that
@@ -68,10 +66,11 @@ async fn fence_writers(client: &Client) -> Result<Writer> {
 async fn fence_stalled_nodes(client: &Client, log_end: Position) -> Result<Writer> {
     // The first check spares a primary that has opened meanwhile.
     if client.get_saved_position().await? == log_end {
-        let writer = fence_writers(client).await?;
+        let writer = client.open_exclusive_writer().await?;
         if writer.get_initial_log_end() == log_end {
             return Ok(writer);
         }
+        close_writer(&writer).await;
     }
     refuse!(
         "a compute node or a stream has written the log past LSN {} since the command began",

@@ -16,6 +16,7 @@ use crate::error::Result;
 /// How many of each directory's most recently written segments a node restores before it starts.
 const RECENT_SEGMENT_COUNT: usize = 32;
 const DAMAGE_DIRECTORY: &str = "damaged";
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the directory that has the previous run's SLRU segments, until they are restored.
 pub fn get_segment_cache_directory(data_directory: &Path) -> PathBuf {
@@ -33,7 +34,9 @@ impl MetadataStore {
     ) -> Result<FileSet> {
         let initial_files = remove_old_segments(files);
         if initial_files.len() < files.len() {
-            let damaged_chunks = self.list_damaged_chunks().await?;
+            // Without the reports, a start that meets damage fails, and the next one tries again.
+            let listing = tokio::time::timeout(LISTING_TIMEOUT, self.list_damaged_chunks()).await;
+            let damaged_chunks = listing.ok().and_then(Result::ok).unwrap_or_default();
             let cache_directory = get_segment_cache_directory(data_directory);
             if files.iter().any(|(path, contents)| {
                 contents.list_chunks().any(|id| damaged_chunks.contains(&id))

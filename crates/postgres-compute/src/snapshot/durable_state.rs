@@ -1,18 +1,18 @@
 //! The files that WAL does not cover, and the fence that lets only the current primary change them.
 //!
-//! A new primary registers itself and then reads the state. A primary writes the state and then
-//! reads the registrations. So either the new primary sees a change, or the old one sees that it is
-//! replaced and does not acknowledge the change.
+//! The log's record has the current state. Without a record, the archive fences: a new primary
+//! registers itself and then reads the state, and a primary writes the state and then reads the
+//! registrations. So either the new primary sees a change, or the old one does not acknowledge it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
-use super::MetadataStore;
 use super::file_set::FileSet;
 use super::objects::Manifest;
 use super::store::format_name;
 use super::user_file_history::HistoryEntry;
+use super::{LogRecord, LoggedState, MetadataStore};
 use crate::error::{Result, refuse};
 
 const PRIMARY_DIRECTORY: &str = "primaries";
@@ -27,6 +27,12 @@ pub struct PrimaryId {
 }
 
 impl PrimaryId {
+    /// `predecessor` must have been found before `writer` was opened.
+    pub fn new(predecessor: Option<Self>, writer: u64) -> Self {
+        let generation = predecessor.map_or(0, |id| id.generation + u64::from(id.writer >= writer));
+        Self { generation, writer }
+    }
+
     fn to_object_name(self) -> String {
         format_name(PRIMARY_DIRECTORY, &[self.generation, self.writer])
     }
@@ -69,23 +75,17 @@ impl MetadataStore {
         Ok(primaries.pop().max(versions.pop().map(|version| version.primary)))
     }
 
-    /// Fences earlier primaries. `predecessor` must have been found before `writer` was opened.
-    pub async fn register_primary(
-        &self,
-        predecessor: Option<PrimaryId>,
-        writer: u64,
-    ) -> Result<PrimaryId> {
-        let generation = predecessor.map_or(0, |id| id.generation + u64::from(id.writer >= writer));
-        let primary = PrimaryId { generation, writer };
+    /// Fences earlier primaries in the archive.
+    pub async fn register_primary(&self, primary: PrimaryId) -> Result<()> {
         self.store_copies(&primary.to_object_name(), Bytes::new()).await?;
         self.check_primary(primary).await?;
         for earlier in self.list_primaries().await?.into_iter().take_while(|id| *id < primary) {
             self.delete_copies(&earlier.to_object_name()).await?;
         }
-        Ok(primary)
+        Ok(())
     }
 
-    /// Fails unless `primary` is the last one that has registered.
+    /// Fails unless `primary` is the last one that has registered or has set the log's record.
     pub async fn check_primary(&self, primary: PrimaryId) -> Result<()> {
         let mut last_primary = self.list_primaries().await?.pop();
         if last_primary < Some(primary) {
@@ -93,6 +93,8 @@ impl MetadataStore {
             self.store_copies(&primary.to_object_name(), Bytes::new()).await?;
             last_primary = self.find_last_primary().await?;
         }
+        let record = self.read_log_record().await?;
+        last_primary = last_primary.max(record.map(|record| record.state.version.primary));
         if let Some(PrimaryId { writer, .. }) = last_primary.filter(|id| *id > primary) {
             refuse!("the writer is fenced: the primary with session {writer} has replaced it");
         }
@@ -101,6 +103,25 @@ impl MetadataStore {
 
     /// Returns the newest state, which must be no older than `minimum_version`.
     pub async fn load_state(
+        &self,
+        minimum_version: Option<StateVersion>,
+    ) -> Result<Option<DurableState>> {
+        let Some(LogRecord { is_current, state: LoggedState { version, state, .. }, .. }) =
+            self.read_log_record().await?
+        else {
+            return self.load_archived_state(minimum_version).await;
+        };
+        // A forced recovery may have lost later records.
+        let is_newest = is_current
+            || self.list_state_versions().await?.pop().max(minimum_version) < Some(version);
+        match state.filter(|_| is_newest) {
+            None => self.load_archived_state(minimum_version.max(Some(version))).await,
+            state => Ok(state),
+        }
+    }
+
+    /// Like [`Self::load_state`], without the log's record.
+    pub async fn load_archived_state(
         &self,
         mut minimum_version: Option<StateVersion>,
     ) -> Result<Option<DurableState>> {
@@ -123,7 +144,7 @@ impl MetadataStore {
         }
     }
 
-    /// Replaces the state. After success, every later primary finds this state or a later one.
+    /// Replaces the archive's state. Fails if the primary of `version` has been replaced.
     pub async fn store_state(&self, version: StateVersion, state: DurableState) -> Result<()> {
         self.store_manifest(&version.to_object_name(), state).await?;
         let ((), versions) =

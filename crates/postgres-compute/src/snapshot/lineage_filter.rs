@@ -5,12 +5,13 @@
 //! files' history, ends with the origin of its position.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use surgepage_archive::format_origin;
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{Lineage, Origin};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell, watch};
 
 use super::MetadataStore;
 use super::objects::{COPY_SUFFIX, parse_name_fields};
@@ -21,11 +22,15 @@ pub(super) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 
 /// The running log whose manifests a store reads and writes.
 pub(super) struct FollowedLog {
-    client: Client,
+    pub client: Client,
     /// The lineage at the start. Later terms of its epoch hide no manifest.
-    initial_lineage: Lineage,
+    pub initial_lineage: Lineage,
     /// A saved position, and a lineage that covers it.
     latest: Mutex<(Position, Lineage)>,
+    /// Whether the cluster's version has the metadata record, once that can no longer change.
+    pub supports_record: OnceCell<bool>,
+    /// Until then, objects are read from the replicas first.
+    pub archive_bypass_end: watch::Sender<Instant>,
 }
 
 /// The `N` fields of a manifest's name, of which the first is its position, and its origin.
@@ -37,7 +42,13 @@ impl MetadataStore {
     pub async fn follow_log(mut self, client: &Client) -> Result<Self> {
         let (saved, lineage) = (client.get_saved_position().await?, client.get_lineage().await?);
         let (client, latest) = (client.clone(), Mutex::new((saved, lineage.clone())));
-        self.log = Some(Arc::new(FollowedLog { client, initial_lineage: lineage, latest }));
+        self.log = Some(Arc::new(FollowedLog {
+            client,
+            initial_lineage: lineage,
+            latest,
+            supports_record: OnceCell::new(),
+            archive_bypass_end: watch::Sender::new(Instant::now()),
+        }));
         Ok(self)
     }
 
@@ -50,6 +61,17 @@ impl MetadataStore {
             *latest = (position, log.client.get_lineage().await?);
         }
         Ok(Some(latest.1.name_origin(position)))
+    }
+
+    /// Returns whether the followed log has the WAL up to the snapshot `name`.
+    pub(super) async fn has_wal_of_snapshot(&self, name: &str) -> Result<bool> {
+        let (Some(log), Some(([consistent, _, _], origin))) =
+            (&self.log, parse_manifest_name(name))
+        else {
+            return Ok(false);
+        };
+        let is_saved = consistent <= log.client.get_saved_position().await?.0;
+        Ok(is_saved && self.find_origin(Position(consistent)).await? == origin)
     }
 
     /// Returns the sorted names in `directory` that belong to the log.
@@ -78,7 +100,7 @@ impl MetadataStore {
         &self,
         directory: &str,
     ) -> Result<(Vec<String>, Vec<String>)> {
-        let archive = self.get_archive();
+        let archive = self.get_archive().await?;
         let names = archive.list_objects(&self.add_prefix(directory)).await?;
         let lineage = match &self.log {
             Some(log) => archive.compute_lineage_for(&log.initial_lineage).await?,
@@ -227,7 +249,7 @@ mod tests {
         fixture.assert_positions(&[10, 160]).await?;
         fixture.store.delete_objects(fixture.store.list_lost_manifests().await?).await?;
         // Two manifests for each position that remains, each with two copies.
-        assert_eq!(fixture.store.get_archive().list_objects("postgres").await?.len(), 8);
+        assert_eq!(fixture.store.get_archive().await?.list_objects("postgres").await?.len(), 8);
         Ok(())
     }
 
@@ -240,7 +262,13 @@ mod tests {
         }
         let (client, latest) = (Client::new(&fixture.config)?, Mutex::default());
         let initial_lineage = create_lineage(&RECOVERED_TERMS);
-        fixture.store.log = Some(Arc::new(FollowedLog { client, initial_lineage, latest }));
+        fixture.store.log = Some(Arc::new(FollowedLog {
+            client,
+            initial_lineage,
+            latest,
+            supports_record: false.into(),
+            archive_bypass_end: watch::Sender::new(Instant::now()),
+        }));
         Ok(fixture.assert_positions(&[10, 100]).await?)
     }
 }

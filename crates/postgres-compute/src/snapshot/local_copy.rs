@@ -130,6 +130,13 @@ impl LocalCopy {
         store.store_manifest(&local.version.to_object_name(), local.state).await
     }
 
+    /// Writes the chunks of the snapshot's shutdown files to `store`, if it has any.
+    pub async fn publish_shutdown_chunks(&self, store: &MetadataStore) -> Result<()> {
+        let shutdown = self.read_snapshot().await?.and_then(|local| local.snapshot.shutdown);
+        let file_sets = Vec::from_iter(shutdown.iter().map(|shutdown| &shutdown.files));
+        self.snapshot_objects.upload_chunks(store, &file_sets).await
+    }
+
     /// Writes the result of [`Self::read_snapshot`] to `store`.
     pub async fn publish_snapshot(
         &self,
@@ -140,6 +147,6 @@ impl LocalCopy {
         store
             .pin_snapshot_wal(local.snapshot.identity.get_segment_start(local.snapshot.redo_start))
             .await?;
-        store.publish_snapshot(local.snapshot, local.consistent).await
+        store.publish_snapshot(local.snapshot, local.consistent).await.map(drop)
     }
 }

@@ -58,7 +58,7 @@ impl MetadataStore {
         let copy_object = async |name: String| {
             let bytes = self.load_listed_bytes(&name).await?;
             let mirror_name = self.add_prefix(&format!("{MIRROR_DIRECTORY}/{name}"));
-            Ok(self.get_archive().put_object(&mirror_name, bytes).await?)
+            Ok(self.get_archive().await?.put_object(&mirror_name, bytes).await?)
         };
         copy_objects(names, snapshot_name, copy_object).await
     }
@@ -70,14 +70,14 @@ impl MetadataStore {
         client: &Client,
         accepts_outdated_copy: bool,
     ) -> Result<()> {
-        if self.get_archive().get_first_archived() != Some(self.log_start)
+        if self.get_archive().await?.get_first_archived() != Some(self.log_start)
             || !self.list_snapshots().await?.is_empty()
             || !(accepts_outdated_copy || client.get_saved_position().await? == self.log_start)
         {
             return Ok(());
         }
         // A replica uploads its mirror before it reports the archive's id.
-        let (start_time, archive_id) = (Instant::now(), Some(self.get_archive().get_id()));
+        let (start_time, archive_id) = (Instant::now(), Some(self.get_archive().await?.get_id()));
         while start_time.elapsed() < UPLOAD_TIMEOUT {
             let status = client.call_leader(&GetReplicaStatus {}).await?.archive;
             if status.and_then(|archive| archive.archive_id) == archive_id {
@@ -104,7 +104,7 @@ impl MetadataStore {
 
     /// Returns the names of the objects under `directory`, each once and without the prefix.
     async fn list_relative_names(&self, directory: &str) -> Result<BTreeSet<String>> {
-        let names = self.get_archive().list_objects(&self.add_prefix(directory)).await?;
+        let names = self.get_archive().await?.list_objects(&self.add_prefix(directory)).await?;
         let names = names.iter().map(|name| &name[self.prefix.len() + 1..]);
         Ok(names.map(|name| name.trim_end_matches(COPY_SUFFIX).to_owned()).collect())
     }

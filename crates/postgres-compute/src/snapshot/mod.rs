@@ -12,10 +12,12 @@ mod lineage_filter;
 mod listing;
 mod local_copy;
 mod local_objects;
+mod log_record;
 mod mirror;
 mod objects;
 mod prepared_transactions;
 mod recovery_wal;
+mod replica_objects;
 mod retention;
 mod shutdown;
 mod store;
@@ -32,11 +34,13 @@ pub use deferred::get_segment_cache_directory;
 pub use download::{create_complete_file, create_relation_files};
 pub use durable_state::{DurableState, PrimaryId, StateVersion};
 pub use file_set::{
-    Contents, FileSet, FileVersion, PIECE_BYTES, compute_digests, list_changed_paths, list_chunks,
+    ChunkId, Contents, FileSet, FileVersion, PIECE_BYTES, compute_digests, list_changed_paths,
+    list_chunks,
 };
 pub use listing::{FileKind, ListedFile, classify_path, list_files, list_node_files};
 pub use local_copy::{LocalCopy, LocalState};
 pub use local_objects::LocalObjects;
+pub use log_record::{LogRecord, LoggedState};
 pub use prepared_transactions::exclude_incomplete_prepared_transactions;
 use prepared_transactions::{capture_prepared_transactions, is_prepared_transaction};
 pub use recovery_wal::LocalWal;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use surgepage_archive::ArchiveError;
+pub use surgepage_protocol::control::metadata::COPY_SUFFIX;
 
 use super::file_set::{
     ChunkId, Piece, PieceLocation, compress_bytes, compute_checksum, decompress_piece,
@@ -19,7 +20,6 @@ use super::{MetadataStore, run_blocking};
 use crate::error::{ComputeError, Result, refuse};
 
 pub const CHUNK_DIRECTORY: &str = "chunks";
-pub const COPY_SUFFIX: &str = ".copy";
 const FORMAT_VERSION: u8 = 2;
 
 /// A value that is stored as one object.
@@ -61,7 +61,7 @@ impl MetadataStore {
             PieceLocation::Inline(compressed) => Ok(decode_piece(compressed)?),
             PieceLocation::Chunk(id) => {
                 let name = format_chunk_name(*id);
-                let bytes = self.load_copy(&name, decode_piece).await?;
+                let bytes = self.load_replicated_object(&name, decode_piece).await?;
                 bytes.ok_or_else(|| self.create_missing_error(&name))
             }
         }
@@ -72,7 +72,7 @@ impl MetadataStore {
         &self,
         directory: &str,
     ) -> Result<Vec<[u64; N]>> {
-        let names = self.get_archive().list_objects(&self.add_prefix(directory)).await?;
+        let names = self.get_archive().await?.list_objects(&self.add_prefix(directory)).await?;
         let mut names: Vec<_> = names.iter().filter_map(|name| parse_name_fields(name)).collect();
         names.sort_unstable();
         Ok(names)
@@ -94,14 +94,14 @@ impl MetadataStore {
 
     pub(super) async fn delete_copies(&self, name: &str) -> Result<()> {
         let [first, second] = self.list_copy_names(name);
-        let archive = self.get_archive();
+        let archive = self.get_archive().await?;
         tokio::try_join!(archive.delete_object(&first), archive.delete_object(&second))?;
         Ok(())
     }
 
     pub(super) async fn store_copies(&self, name: &str, bytes: Bytes) -> Result<()> {
         let [first, second] = self.list_copy_names(name);
-        let archive = self.get_archive();
+        let archive = self.get_archive().await?;
         tokio::try_join!(
             archive.put_object(&first, bytes.clone()),
             archive.put_object(&second, bytes)
@@ -123,7 +123,7 @@ impl MetadataStore {
         let mut first_damage = None;
         for object in self.list_copy_names(name) {
             let decode = decode.clone();
-            let result = match self.get_archive().get_object(&object).await {
+            let result = match self.get_archive().await?.get_object(&object).await {
                 Ok(None) => continue,
                 Ok(Some(bytes)) => {
                     run_blocking(move || Ok(decode(&bytes).map(|value| (value, bytes)))).await?
@@ -137,7 +137,8 @@ impl MetadataStore {
                     if let Some((object, reason)) = first_damage {
                         // A read node may lack the permission to write.
                         let name: &String = &object;
-                        let is_repaired = self.get_archive().put_object(name, bytes).await.is_ok();
+                        let is_repaired =
+                            self.get_archive().await?.put_object(name, bytes).await.is_ok();
                         tracing::warn!(%object, %reason, is_repaired, "used an object's second copy");
                     }
                     return Ok(Some(value));

@@ -146,7 +146,7 @@ impl MetadataStore {
         let batches: WalBatches =
             self.load_listed_manifest(&format_name(WAL_DIRECTORY, range)).await?;
         // The last object can extend past `log_start`, with WAL that a forced recovery has lost since.
-        let log_start = self.get_archive().read_log_start().await?;
+        let log_start = self.get_archive().await?.read_log_start().await?;
         let batches = batches.0.into_iter().filter(|(start, _)| *start < log_start);
         Ok(batches.map(|(start, bytes)| Batch { start, bytes }).collect())
     }
@@ -164,7 +164,7 @@ impl MetadataStore {
     pub(super) async fn list_expired_recovery_wal(&self) -> Result<Vec<String>> {
         let ranges = self.list_names(WAL_DIRECTORY).await?;
         match ranges.iter().map(|&[_, end]| end).max() {
-            Some(end) if end < self.get_archive().read_log_start().await?.0 => {
+            Some(end) if end < self.get_archive().await?.read_log_start().await?.0 => {
                 Ok(ranges.iter().map(|range| format_name(WAL_DIRECTORY, range)).collect())
             }
             _ => Ok(Vec::new()),

@@ -51,7 +51,7 @@ impl MetadataStore {
         identity: WalIdentity,
     ) -> Result<Position> {
         let ProtectedChunks { primary, chunks: mut needed_chunks, next_chunk } = protected;
-        let retention_start = self.get_archive().find_retention_start().await?;
+        let retention_start = self.get_archive().await?.find_retention_start().await?;
         let list_manifests =
             async || tokio::try_join!(self.list_snapshots(), self.list_history_entries());
         let (mut names, mut entries) = list_manifests().await?;
@@ -200,7 +200,7 @@ impl MetadataStore {
 
     /// Keeps the WAL from `start` on, which recovery from the oldest snapshot replays.
     pub async fn pin_snapshot_wal(&self, start: Position) -> Result<()> {
-        Ok(self.get_archive().set_log_pin("postgres", start).await?)
+        Ok(self.get_archive().await?.set_log_pin("postgres", start).await?)
     }
 
     pub async fn delete_objects(&self, names: Vec<String>) -> Result<()> {

@@ -11,6 +11,7 @@ use std::io::Read;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
@@ -19,11 +20,13 @@ use surgepage_postgres_preload::retention::{PAGE_BYTES, is_brin_metapage, is_seq
 
 use super::file_set::{Contents, FileSet};
 use super::listing::{FileKind, ListedFile, list_files};
-use super::store::{format_name, is_damage};
+use super::store::{SnapshotName, format_name, is_damage};
 use super::upload::read_piece;
 use super::{MetadataStore, Snapshot, get_fork, run_blocking};
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::{Result, WithPath, refuse};
+
+const UNRECORDED_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ShutdownFiles {
@@ -100,19 +103,47 @@ impl ShutdownFiles {
 }
 
 impl MetadataStore {
-    /// Returns a damage error if the snapshot of the shutdown whose checkpoint record occupies
-    /// `checkpoint` has a manifest without a usable copy. An older snapshot cannot replace that one.
-    pub async fn check_shutdown_manifest(&self, checkpoint: Range<Position>) -> Result<()> {
+    /// Runs if the WAL ends with a shutdown whose checkpoint record occupies `checkpoint`, and its
+    /// files were not found. Returns a damage error if they were archived, since an older snapshot
+    /// cannot replace them. Returns their snapshot if the primary ended before it told the log.
+    pub async fn check_shutdown_manifest(
+        &self,
+        checkpoint: Range<Position>,
+    ) -> Result<Option<(String, Snapshot)>> {
+        let record = self.read_log_record().await?;
+        let mut snapshots = record.iter().flat_map(|record| &record.snapshots);
+        if let Some((snapshot, _)) = snapshots
+            .find(|(_, summary)| summary.has_shutdown_files && summary.consistent == checkpoint.end)
+        {
+            self.load_listed_manifest::<Snapshot>(&snapshot.name).await?;
+        }
+        let search = self.find_shutdown_manifest(checkpoint);
+        if !record.is_some_and(|record| record.is_complete()) {
+            return search.await.map(|_| None);
+        }
+        // That primary has not reported a clean shutdown, so nothing depends on the archive.
+        match tokio::time::timeout(UNRECORDED_SHUTDOWN_TIMEOUT, search).await {
+            Ok(Ok(manifest)) => Ok(manifest),
+            _ => Ok(None),
+        }
+    }
+
+    async fn find_shutdown_manifest(
+        &self,
+        checkpoint: Range<Position>,
+    ) -> Result<Option<(String, Snapshot)>> {
         let mut names = self.list_snapshots().await?;
         names.retain(|name| (name.redo_start..name.consistent) == checkpoint);
         if names.is_empty() && self.has_archived_stream_end(checkpoint.end).await? {
             let prefix = format_name("snapshots", &[checkpoint.end.0, checkpoint.start.0]);
             return Err(self.create_missing_error(&format!("{prefix}-*")));
         }
-        for name in names {
-            self.load_listed_manifest::<Snapshot>(&name.to_object_name()).await?;
+        let mut manifest = None;
+        for name in names.into_iter().map(SnapshotName::to_object_name) {
+            let snapshot: Snapshot = self.load_listed_manifest(&name).await?;
+            manifest = snapshot.shutdown.is_some().then_some((name, snapshot)).or(manifest);
         }
-        Ok(())
+        Ok(manifest)
     }
 }
 

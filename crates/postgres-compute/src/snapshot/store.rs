@@ -32,6 +32,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Fork, Lsn};
 use surgepage_protocol::lineage::Origin;
+use uuid::Uuid;
 
 use super::file_set::{ChunkId, list_chunks};
 use super::lineage_filter::{FollowedLog, SNAPSHOT_DIRECTORY};
@@ -79,7 +80,9 @@ impl SnapshotName {
 #[derive(Clone)]
 pub struct MetadataStore {
     /// Shared by all clones, so that they move to a new archive together.
-    archive: Arc<RwLock<Archive>>,
+    archive: Arc<RwLock<Option<Archive>>>,
+    /// Opens `archive` at its first use.
+    config: Arc<ClusterConfig>,
     /// The cluster's `start_position`.
     pub log_start: Position,
     /// If set, every snapshot and all WAL that is read has this timeline. All clones share it.
@@ -92,18 +95,19 @@ pub struct MetadataStore {
 
 impl MetadataStore {
     pub async fn open(config: &ClusterConfig) -> Result<Self> {
-        Self::open_with(config, Archive::open(config)).await
+        let store = Self::open_lazily(config)?;
+        store.get_archive().await.map(|_| store)
     }
 
     /// Like [`Self::open`], but the store changes nothing, and so repairs no damaged copy.
     pub async fn open_read_only(config: &ClusterConfig) -> Result<Self> {
-        Self::open_with(config, Archive::open_read_only(config)).await
+        let store = Self::open_lazily(config)?;
+        store.replace_archive(Archive::open_read_only(config).await?);
+        Ok(store)
     }
 
-    async fn open_with(
-        config: &ClusterConfig,
-        archive: impl Future<Output = Result<Archive, ArchiveError>>,
-    ) -> Result<Self> {
+    /// Like [`Self::open`], but succeeds while the archive is unreachable.
+    pub fn open_lazily(config: &ClusterConfig) -> Result<Self> {
         if config.record_format != "postgres" {
             refuse!(
                 "the cluster's record_format is {:?}: create a PostgreSQL cluster with `surgepage \
@@ -111,24 +115,34 @@ impl MetadataStore {
                 config.record_format
             );
         }
-        let archive = archive.await?;
         Ok(Self {
-            archive: Arc::new(archive.into()),
+            archive: Arc::default(),
+            config: config.clone().into(),
             log_start: config.start_position,
             timeline: Arc::default(),
             log: None,
             prefix: format!("postgres/{}", config.cluster_id),
-            uploader: uuid::Uuid::new_v4().as_u64_pair().1,
+            uploader: Uuid::new_v4().as_u64_pair().1,
             next_chunk_sequence: Arc::default(),
         })
     }
 
-    pub fn get_archive(&self) -> Archive {
-        self.archive.read().expect("no holder of the lock panics").clone()
+    pub async fn get_archive(&self) -> Result<Archive> {
+        let lock_archive = || self.archive.write().expect("no holder of the lock panics");
+        if let Some(archive) = lock_archive().clone() {
+            return Ok(archive);
+        }
+        let archive = Archive::open(&self.config).await?;
+        Ok(lock_archive().get_or_insert(archive).clone())
+    }
+
+    /// Returns the id of the archive, unless that has never been opened.
+    pub fn find_archive_id(&self) -> Option<Uuid> {
+        self.archive.read().expect("no holder of the lock panics").as_ref().map(Archive::get_id)
     }
 
     pub fn replace_archive(&self, archive: Archive) {
-        *self.archive.write().expect("no holder of the lock panics") = archive;
+        *self.archive.write().expect("no holder of the lock panics") = Some(archive);
     }
 
     /// Returns the newest readable snapshot from which recovery can stop at `position`.
@@ -145,22 +159,57 @@ impl MetadataStore {
         self.find_snapshot(position, Some(data_directory)).await
     }
 
+    /// Applies the timeline to a `manifest` that was found, and restores it if requested.
+    async fn use_snapshot(
+        &self,
+        manifest: Result<Option<Snapshot>>,
+        data_directory: Option<&Path>,
+    ) -> Result<Option<Snapshot>> {
+        let Some(mut snapshot) = manifest? else { return Ok(None) };
+        self.apply_timeline(&mut snapshot).await?;
+        if let Some(path) = data_directory {
+            snapshot.restore(self, path).await?;
+        }
+        Ok(Some(snapshot))
+    }
+
+    /// Like [`Self::find_snapshot`], for those that the log's record names. It waits for no archive
+    /// unless the replicas lack a chunk.
+    async fn find_logged_snapshot(
+        &self,
+        position: Position,
+        data_directory: Option<&Path>,
+    ) -> Result<Option<Snapshot>> {
+        let record = self.read_complete_record().await?;
+        let snapshots = record.into_iter().flat_map(|record| record.snapshots);
+        for (logged, summary) in snapshots.filter(|(_, summary)| summary.consistent <= position) {
+            let manifest = self.load_manifest_without_delay(&logged.name).await;
+            match self.use_snapshot(manifest.unwrap_or(Ok(None)), data_directory).await {
+                Ok(Some(snapshot)) => return Ok(Some(snapshot)),
+                Err(error) if !is_damage(&error) => return Err(error),
+                // No older snapshot can replace that of a shutdown.
+                _ if summary.has_shutdown_files => break,
+                Err(error) => tracing::warn!(%error, "trying an older metadata snapshot"),
+                Ok(None) => {}
+            }
+        }
+        Ok(None)
+    }
+
     async fn find_snapshot(
         &self,
         position: Position,
         data_directory: Option<&Path>,
     ) -> Result<Snapshot> {
+        if let Some(snapshot) = self.find_logged_snapshot(position, data_directory).await? {
+            return Ok(snapshot);
+        }
         let names = self.list_snapshots().await?;
         let usable_count = names.partition_point(|name| name.consistent <= position);
         let mut first_damage = None;
         for name in names[..usable_count].iter().rev() {
-            let mut result = self.load_manifest::<Snapshot>(&name.to_object_name()).await;
-            if let Ok(Some(snapshot)) = &mut result {
-                self.apply_timeline(snapshot).await?;
-            }
-            if let (Ok(Some(snapshot)), Some(path)) = (&result, data_directory) {
-                result = snapshot.restore(self, path).await.and(result);
-            }
+            let manifest = self.load_manifest(&name.to_object_name()).await;
+            let result = self.use_snapshot(manifest, data_directory).await;
             match result {
                 Ok(Some(snapshot)) => return Ok(snapshot),
                 Ok(None) if self.list_snapshots().await?.contains(name) => {
@@ -196,10 +245,15 @@ impl MetadataStore {
         Ok(self.list_snapshots().await?.iter().map(|name| name.consistent).collect())
     }
 
-    /// Stores `snapshot`, for which the WAL up to `consistent` is saved.
-    pub async fn publish_snapshot(&self, snapshot: Snapshot, consistent: Position) -> Result<()> {
+    /// Stores `snapshot`, for which the WAL up to `consistent` is saved. Returns the object's name.
+    pub async fn publish_snapshot(
+        &self,
+        snapshot: Snapshot,
+        consistent: Position,
+    ) -> Result<String> {
         let name = SnapshotName::new(&snapshot, consistent, self.find_origin(consistent).await?);
-        self.store_manifest(&name.to_object_name(), snapshot).await
+        let name = name.to_object_name();
+        self.store_manifest(&name, snapshot).await.map(|()| name)
     }
 
     /// Stores the snapshot of an import or a restore, which is consistent at the start of the log.
@@ -234,7 +288,8 @@ impl MetadataStore {
     /// Returns the object from [`Self::store_initial_wal`] that has `position`, or else the last one
     /// before it. The objects of an interrupted restore and of its repetition can overlap.
     pub async fn load_initial_wal(&self, position: Position) -> Result<Batch> {
-        if let Some(bytes) = self.load_manifest(&format_name("initial-wal", &[position.0])).await? {
+        let name = format_name("initial-wal", &[position.0]);
+        if let Some(bytes) = self.load_replicated_manifest(&name).await? {
             return Ok(Batch { start: position, bytes });
         }
         let names = self.list_names("initial-wal").await?;
@@ -258,9 +313,9 @@ impl MetadataStore {
 
     /// Deletes the objects of other clusters that a restore has copied.
     pub async fn delete_inherited_objects(&self) -> Result<()> {
-        for name in self.get_archive().list_objects("postgres").await? {
+        for name in self.get_archive().await?.list_objects("postgres").await? {
             if !name.starts_with(&self.prefix) {
-                self.get_archive().delete_object(&name).await?;
+                self.get_archive().await?.delete_object(&name).await?;
             }
         }
         Ok(())

@@ -54,6 +54,9 @@ impl MetadataStore {
     /// Fails if a stream was the log's last writer, and is not known to be complete at `log_end`.
     /// Returns whether the next primary must restore the stopped server's files.
     pub async fn check_stream_end(&self, log_end: Position) -> Result<bool> {
+        if self.read_complete_record().await?.is_some() {
+            return Ok(false);
+        }
         let last_primary = self.find_last_primary().await?;
         let is_log_end = |end: &StreamEnd| end.position == log_end;
         let end = match self.load_manifest::<StreamState>(OBJECT_NAME).await {

@@ -68,6 +68,10 @@ impl MetadataStore {
 
     /// Selects the current epoch's timeline if the history has forked.
     pub async fn select_timeline(&self, client: &Client) -> Result<()> {
+        if let Some(record) = self.read_complete_record().await? {
+            record.state.timeline.inspect(|timeline| _ = self.timeline.set(*timeline));
+            return Ok(());
+        }
         let log_end = client.get_saved_position().await?;
         let snapshot = self.load_snapshot(Position::MAX).await?;
         let lineage = client.get_lineage().await?;

@@ -110,7 +110,9 @@ impl Upload<'_> {
         // The file may have grown since it was listed.
         let length = file.length.unwrap_or_default().max(bytes.len() as u64);
         let compressed = run_blocking(move || Ok(compress_bytes(&bytes)?)).await?;
-        let location = if length <= MAX_INLINE_FILE_BYTES
+        // A checkpoint waits for the save of a slot's decoding snapshots, so they need no archive.
+        let is_small = length <= MAX_INLINE_FILE_BYTES || kind == FileKind::DecodingSnapshot;
+        let location = if is_small
             && self.inline_bytes.fetch_add(compressed.len(), Relaxed) < MAX_INLINE_TOTAL_BYTES
         {
             PieceLocation::Inline(compressed)

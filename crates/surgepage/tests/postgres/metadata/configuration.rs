@@ -116,9 +116,10 @@ fn promotion_merges_the_alter_system_changes_of_both_nodes() -> Result<()> {
 }
 
 #[test]
-fn alter_system_fails_and_changes_nothing_while_the_archive_is_unreachable() -> Result<()> {
+fn alter_system_of_a_large_state_fails_and_changes_nothing_in_an_archive_outage() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary = database.start_node(&[])?;
+    super::enlarge_state(&primary)?;
     publish_snapshot(&primary)?;
     let state_directory = list_objects(&database, "state")?[0].parent().unwrap().to_owned();
     let moved_directory = state_directory.with_extension("moved");

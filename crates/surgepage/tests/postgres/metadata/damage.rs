@@ -8,7 +8,10 @@ use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 
 use super::restored_stock_files::stream_until_shutdown;
-use super::{check_restored_primary, list_objects, promote_node, publish_snapshot, shut_down_node};
+use super::{
+    block_replica_copies, check_restored_primary, create_database_without_copies, enlarge_state,
+    list_objects, promote_node, publish_snapshot, shut_down_node,
+};
 use crate::harness::{TestDatabase, assert_error_contains};
 use crate::stream_end::end_stream;
 
@@ -48,7 +51,7 @@ fn get_file_name(path: &Path) -> &str {
 
 #[test]
 fn one_bad_copy_of_every_object_loses_nothing() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let older_contents = fs::read(&list_objects(&database, "snapshots")?[0])?;
     let mut primary = database.start_node(&[])?;
     primary.endpoint.run_sql("create unlogged table t as select generate_series(1, 50000)")?;
@@ -70,7 +73,7 @@ fn one_bad_copy_of_every_object_loses_nothing() -> Result<()> {
 
 #[test]
 fn older_snapshot_replaces_one_without_a_good_copy() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let older_contents = fs::read(&list_objects(&database, "snapshots")?[0])?;
     let mut primary = database.start_node(&[])?;
     publish_snapshot(&primary)?;
@@ -89,10 +92,11 @@ fn older_snapshot_replaces_one_without_a_good_copy() -> Result<()> {
 
 #[test]
 fn irreplaceable_object_without_a_good_copy_is_named_in_a_refusal() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let older_chunk = fs::read(&list_objects(&database, "chunks")?[0])?;
     let mut primary = database.start_node(&[])?;
     primary.endpoint.run_sql("create unlogged table t as select generate_series(1, 50000)")?;
+    enlarge_state(&primary)?;
     shut_down_node(&mut primary)?;
     let older_state = fs::read(&list_objects(&database, "state")?[0])?;
     let mut primary = database.start_node(&[])?;
@@ -164,7 +168,7 @@ fn refusals_after_a_damaged_stream_end_name_a_remedy_that_works() -> Result<()> 
 
 #[test]
 fn damaged_snapshot_of_a_shutdown_fails_only_a_start_of_a_primary() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let mut primary = database.start_node(&[])?;
     primary.endpoint.run_sql("create unlogged table t as select 7; create table u as table t")?;
     publish_snapshot(&primary)?;
@@ -186,10 +190,12 @@ fn damaged_snapshot_of_a_shutdown_fails_only_a_start_of_a_primary() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deleted shutdown manifest counts as a crash")]
-fn deleted_snapshot_of_a_shutdown_empties_no_unlogged_table() {
-    let run_scenario = || -> Result<bool> {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(true) };
+fn deleted_snapshot_of_a_shutdown_empties_no_unlogged_table() -> Result<()> {
+    for has_replica_copies in [false, true] {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+        if !has_replica_copies {
+            block_replica_copies(&database)?;
+        }
         let mut primary = database.start_node(&[])?;
         primary.endpoint.run_sql("create unlogged table t as select 7")?;
         publish_snapshot(&primary)?;
@@ -197,11 +203,29 @@ fn deleted_snapshot_of_a_shutdown_empties_no_unlogged_table() {
         shut_down_node(&mut primary)?;
         let manifests = list_objects(&database, "snapshots")?.into_iter();
         manifests.filter(|path| !earlier_manifests.contains(path)).try_for_each(fs::remove_file)?;
-        match database.start_node(&[]) {
-            Ok(primary) => return Ok(primary.endpoint.run_sql("table t")?.is_empty()),
-            result => assert_error_contains(result, "cannot restore the unlogged tables"),
+        let result = database.start_node(&[]);
+        if has_replica_copies {
+            assert_eq!(result?.endpoint.run_sql("table t")?, "7");
+        } else {
+            assert_error_contains(result, "cannot restore the unlogged tables");
         }
-        Ok(false)
-    };
-    assert!(!run_scenario().unwrap(), "known issue: a deleted shutdown manifest counts as a crash");
+    }
+    Ok(())
+}
+
+#[test]
+fn log_replaces_a_state_and_chunks_without_a_good_copy() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&[])?;
+    primary.endpoint.run_sql(
+        "create unlogged table t as select generate_series(1, 50000); alter system set jit = off",
+    )?;
+    shut_down_node(&mut primary)?;
+    for directory in ["snapshots", "state", "chunks"] {
+        let paths = list_objects(&database, directory)?;
+        paths.iter().try_for_each(|path| damage_object(path, Damage::FlippedBit, &[]))?;
+    }
+    let rows = database.start_node(&[])?.endpoint.run_sql("select count(*) from t; show jit")?;
+    assert_eq!(rows, "50000\noff");
+    Ok(())
 }

@@ -16,6 +16,7 @@ mod restored_stock_files;
 mod root_agent;
 mod server_logs;
 mod shutdown;
+mod silent_archive;
 mod slot_files;
 mod slru_segments;
 mod snapshots;
@@ -72,6 +73,32 @@ fn list_objects(database: &TestDatabase, directory: &str) -> Result<Vec<PathBuf>
     let mut paths = entries?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     paths.sort();
     Ok(paths)
+}
+
+/// Deletes the log replicas' metadata snapshots, and keeps them from copying more.
+fn block_replica_copies(database: &TestDatabase) -> Result<()> {
+    for replica in &database.cluster.get_config().log_replicas {
+        let path = replica.data_directory.join("metadata");
+        if path.exists() {
+            fs::remove_dir_all(&path)?;
+        }
+        fs::write(path, "")?;
+    }
+    Ok(())
+}
+
+/// Like [`TestDatabase::create`], but only the archive has the metadata snapshots.
+fn create_database_without_copies() -> Result<Option<TestDatabase>> {
+    let database = TestDatabase::create(|_| {})?;
+    database.iter().try_for_each(block_replica_copies).map(|()| database)
+}
+
+/// Makes the durable state too large for the log, so that each save needs the archive.
+fn enlarge_state(primary: &NodeProcess) -> Result<()> {
+    for index in 0..16 {
+        write_random_file(primary, &format!("padding-{index}"), 60_000)?;
+    }
+    Ok(primary.endpoint.run_sql("select pg_reload_conf()").map(drop)?)
 }
 
 /// Returns the directory of the cluster's first archive.

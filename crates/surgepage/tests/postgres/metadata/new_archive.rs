@@ -13,15 +13,21 @@ use surgepage_postgres_process::{Installation, TemporaryServer};
 
 use super::slru_segments::UnreachableObject;
 use super::{
-    check_restored_primary, get_archive_directory, promote_node, publish_snapshot,
-    run_cluster_command, save_record_after, shut_down_node, wait_until_restorable,
-    write_random_file,
+    block_replica_copies, check_restored_primary, get_archive_directory, promote_node,
+    publish_snapshot, run_cluster_command, save_record_after, shut_down_node,
+    wait_until_restorable, write_random_file,
 };
 use crate::epochs::force_recovery;
 use crate::harness::{TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 
 fn shorten_upload_interval(config: &mut ClusterConfig) {
     config.archive.as_mut().unwrap().upload_interval = Duration::from_millis(200);
+}
+
+/// Makes the replicas trim WAL that a slot or the newest snapshot needs.
+fn limit_log_size(config: &mut ClusterConfig) {
+    shorten_upload_interval(config);
+    config.max_log_size = Some(bytesize::ByteSize::mib(256));
 }
 
 fn restart_nodes(database: &TestDatabase, are_replicas: bool) -> Result<()> {
@@ -76,6 +82,7 @@ fn write_until_trimmed(
 #[test]
 fn stopped_primary_gives_a_new_archive_its_files_and_unlogged_tables() -> Result<()> {
     let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    block_replica_copies(&database)?;
     let mut primary = database.start_node(&[])?;
     let expected = write_random_file(&primary, "root.crt", 200_000)?;
     primary.endpoint.run_sql(
@@ -97,7 +104,7 @@ fn stopped_primary_gives_a_new_archive_its_files_and_unlogged_tables() -> Result
 
 #[test]
 fn crashed_primary_has_the_wal_that_the_log_has_trimmed() -> Result<()> {
-    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let Some(database) = TestDatabase::create(limit_log_size)? else { return Ok(()) };
     let options = ["-cwal_level=logical", "-ccheckpoint_timeout=1h", "-cmax_wal_size=10GB"];
     let mut primary = database.start_node(&options)?;
     let script =
@@ -105,6 +112,10 @@ fn crashed_primary_has_the_wal_that_the_log_has_trimmed() -> Result<()> {
                   insert into t values (1)";
     let position = save_record_after(&primary, script)?;
     write_until_trimmed(&database, &primary, position)?;
+    wait_until("the replicas warn", || {
+        Ok(run_cluster_command(&database, &["status", "--json"])?
+            .contains("metadata_copy_incomplete"))
+    })?;
     primary.endpoint.run_sql("insert into t values (2)")?;
     primary.send_signal(Signal::SIGKILL);
     lose_archive(&database)?;
@@ -121,7 +132,7 @@ fn crashed_primary_has_the_wal_that_the_log_has_trimmed() -> Result<()> {
 
 #[test]
 fn primary_has_the_wal_of_its_slots_once_it_is_ready() -> Result<()> {
-    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let Some(database) = TestDatabase::create(limit_log_size)? else { return Ok(()) };
     let mut first = database.start_node(&[])?;
     let script = "alter system set wal_level = logical; create table t (n int)";
     first.endpoint.run_sql(script)?;
@@ -143,7 +154,7 @@ fn primary_has_the_wal_of_its_slots_once_it_is_ready() -> Result<()> {
 
 #[test]
 fn promotion_returns_only_after_the_node_has_copied_the_wal_of_its_slots() -> Result<()> {
-    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let Some(database) = TestDatabase::create(limit_log_size)? else { return Ok(()) };
     let mut first = database.start_node(&["-cwal_level=logical"])?;
     first.endpoint.run_sql("select pg_create_logical_replication_slot('s', 'test_decoding')")?;
     let archive_next_segment = || {
@@ -192,6 +203,7 @@ fn promotion_returns_only_after_the_node_has_copied_the_wal_of_its_slots() -> Re
 #[test]
 fn earlier_primary_keeps_its_files_and_starts_only_with_accepted_loss() -> Result<()> {
     let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    block_replica_copies(&database)?;
     let mut first = database.start_node(&[])?;
     shut_down_node(&mut first)?;
     let script = "create table t as select 7; alter system set jit = off";
@@ -269,6 +281,7 @@ fn first_primary_starts_after_the_loss_of_the_archive() -> Result<()> {
 #[test]
 fn untrimmed_log_outlasts_the_archive_and_every_directory() -> Result<()> {
     let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    block_replica_copies(&database)?;
     database.start_node(&[])?.endpoint.run_sql("create table t as select 7")?;
     lose_archive(&database)?;
     create_archive(&database)?;
@@ -281,30 +294,39 @@ fn untrimmed_log_outlasts_the_archive_and_every_directory() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a trimmed log has no metadata")]
-fn trimmed_log_outlasts_the_archive_and_every_directory() {
-    let run_scenario = || {
-        let Some(database) = TestDatabase::create(shorten_upload_interval)? else {
-            return Ok(false);
-        };
-        let replicas = &database.cluster.get_config().log_replicas;
-        let has_mirror =
-            || replicas.iter().any(|replica| replica.data_directory.join("mirror").exists());
-        assert!(has_mirror());
-        let primary = database.start_node(&[])?;
-        write_until_trimmed(&database, &primary, save_record_after(&primary, "")?)?;
-        wait_until("the replicas delete their mirrors", || Ok(!has_mirror()))?;
-        drop(primary);
-        lose_archive(&database)?;
-        create_archive(&database)?;
-        let result = database.start_node(&["--accept-outdated-metadata"]);
-        let has_started = result.is_ok();
-        if !has_started {
-            assert_error_contains(result, "the cluster has no PostgreSQL database");
-        }
-        anyhow::Ok(has_started)
+fn trimmed_log_outlasts_the_archive_and_every_directory() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let replicas = &database.cluster.get_config().log_replicas;
+    let has_mirror =
+        || replicas.iter().any(|replica| replica.data_directory.join("mirror").exists());
+    assert!(has_mirror());
+    let primary = database.start_node(&["-ccheckpoint_timeout=1h", "-cmax_wal_size=10GB"])?;
+    let expected_file = write_random_file(&primary, "root.crt", 200_000)?;
+    let write_segments = || {
+        let message = "select pg_logical_emit_message(false, '', repeat('x', 4000000), true)";
+        save_record_after(&primary, &format!("{message} from generate_series(1, 20)"))
     };
-    assert!(run_scenario().unwrap(), "known issue: a trimmed log has no metadata");
+    primary.endpoint.run_sql("create table t as select 7")?;
+    wait_until("the replicas delete the import's metadata", || {
+        write_segments().and_then(|_| publish_snapshot(&primary)).map(|()| !has_mirror())
+    })?;
+    // The replicas would trim this WAL once it is archived.
+    primary.endpoint.run_sql("insert into t values (8); alter system set jit = off")?;
+    wait_until_restorable(&database, write_segments()?)?;
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('s', true)")?;
+    drop(primary);
+    lose_archive(&database)?;
+    create_archive(&database)?;
+    let check_node = |node: &NodeProcess| {
+        assert_eq!(node.endpoint.run_sql("table t; show jit")?, "7\n8\noff");
+        assert!(fs::read(node.get_data_directory().join("root.crt"))? == expected_file);
+        Ok(())
+    };
+    let primary = database.start_node(&[])?;
+    check_node(&primary)?;
+    assert_eq!(primary.endpoint.run_sql("select slot_name from pg_replication_slots")?, "s");
+    publish_snapshot(&primary)?;
+    check_restored_primary(&database, save_record_after(&primary, "")?, check_node)
 }
 
 fn lose_log_majority_and_archive(database: &TestDatabase) -> Result<()> {
@@ -355,6 +377,7 @@ fn earlier_primary_is_outdated_after_a_forced_recovery_although_it_has_the_wal()
     first.restart(create_command("--read-node"))?;
     shut_down_node(&mut first)?;
     lose_log_majority_and_archive(&database)?;
+    block_replica_copies(&database)?;
     let refusal = first.restart(database.create_command("start"));
     assert_error_contains(refusal, "may be older than the last primary's");
     first.restart(create_command("--accept-outdated-metadata"))?;

@@ -39,6 +39,7 @@ fn slot_named_state_passes_to_the_next_primary() -> Result<()> {
 fn call_that_fails_in_an_archive_outage_consumes_no_changes() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary = database.start_node(&[LOGICAL])?;
+    super::enlarge_state(&primary)?;
     primary
         .endpoint
         .run_sql(&format!("{CREATE_SLOT}; insert into t values (0); {COUNT_CHANGES}"))?;

@@ -9,8 +9,8 @@ use nix::sys::signal::Signal;
 use surgepage_local_postgres::NodeProcess;
 
 use super::{
-    check_restored_primary, list_objects, promote_node, publish_snapshot, save_record_after,
-    shut_down_node,
+    check_restored_primary, create_database_without_copies, list_objects, promote_node,
+    publish_snapshot, save_record_after, shut_down_node,
 };
 use crate::harness::{TestDatabase, wait_until, wait_until_true};
 
@@ -83,7 +83,7 @@ impl Drop for UnreachableObject {
 
 #[test]
 fn queries_backups_and_promotions_wait_for_an_old_segment() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (primary, expected) = create_multixacts(&database)?;
     let chunks = isolate_first_chunk(&database, &primary)?;
     let segments = read_segments(&primary.get_data_directory())?;
@@ -121,7 +121,7 @@ fn queries_backups_and_promotions_wait_for_an_old_segment() -> Result<()> {
 
 #[test]
 fn truncation_removes_a_segment_that_is_not_restored_yet() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (primary, _) = create_multixacts(&database)?;
     let outage = UnreachableObject::new(&isolate_first_chunk(&database, &primary)?[0])?;
     let read_node = database.start_node(&["--read-node", "-chot_standby_feedback=off"])?;
@@ -138,7 +138,7 @@ fn truncation_removes_a_segment_that_is_not_restored_yet() -> Result<()> {
 
 #[test]
 fn restart_reuses_only_segments_with_the_archived_checksum() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (mut primary, expected) = create_multixacts(&database)?;
     let chunks = isolate_first_chunk(&database, &primary)?;
     primary.send_signal(Signal::SIGKILL);
@@ -165,7 +165,7 @@ fn check_node_failure(database: &TestDatabase, options: &[&str]) -> Result<()> {
 
 #[test]
 fn primary_archives_a_segment_again_that_a_read_node_found_damaged() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (mut primary, expected) = create_multixacts(&database)?;
     let chunks = isolate_first_chunk(&database, &primary)?;
     primary.send_signal(Signal::SIGKILL);
@@ -182,7 +182,7 @@ fn primary_archives_a_segment_again_that_a_read_node_found_damaged() -> Result<(
 
 #[test]
 fn lost_old_segment_ends_the_node_and_the_next_uses_an_older_snapshot() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (primary, expected) = create_multixacts(&database)?;
     let chunks = isolate_first_chunk(&database, &primary)?;
     drop(primary);
@@ -194,7 +194,7 @@ fn lost_old_segment_ends_the_node_and_the_next_uses_an_older_snapshot() -> Resul
 
 #[test]
 fn lost_old_segment_fails_a_start_before_it_fences_the_primary() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (primary, _) = create_multixacts(&database)?;
     let chunks = isolate_first_chunk(&database, &primary)?;
     chunks.iter().try_for_each(|path| fs::write(path, "damaged"))?;
@@ -205,7 +205,7 @@ fn lost_old_segment_fails_a_start_before_it_fences_the_primary() -> Result<()> {
 
 #[test]
 fn restore_uses_an_older_snapshot_if_a_segment_is_lost() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (primary, expected) = create_multixacts(&database)?;
     primary.endpoint.run_sql("alter system set work_mem = '9MB'")?;
     let chunks = isolate_first_chunk(&database, &primary)?;

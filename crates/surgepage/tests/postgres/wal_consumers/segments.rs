@@ -172,6 +172,8 @@ fn slot_keeps_wal_past_log_trimming_and_archive_retention() -> Result<()> {
     let database = create_database(&[], |config| {
         config.history = Duration::from_secs(1);
         config.max_record_age = Duration::from_secs(1);
+        // Replicas keep a slot's WAL in up to half of their space.
+        config.max_log_size = Some(surgepage_config::MIN_LOG_SIZE);
         let archive = config.archive.as_mut().expect("a local cluster has an archive");
         archive.upload_interval = Duration::from_millis(100);
         archive.min_snapshot_distance = bytesize::ByteSize::mib(1);
@@ -183,7 +185,7 @@ fn slot_keeps_wal_past_log_trimming_and_archive_retention() -> Result<()> {
     )?;
     nodes.run_sql(
         "select pg_logical_emit_message(false, '', repeat(md5(n::text), 30000))
-         from generate_series(1, 75) n",
+         from generate_series(1, 110) n",
     )?;
     let last_name = nodes.run_sql(SWITCH_SEGMENT)?;
     let expected = read_segments(&get_wal_directory(&nodes.primary), &first_name, &last_name)?;

@@ -1,0 +1,124 @@
+//! Nodes start, take over and run with only the log and the page servers.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::Command;
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+use surgepage_config::ArchiveConfig;
+use surgepage_local_postgres::NodeProcess;
+use tempfile::TempDir;
+
+use super::{
+    check_restored_primary, promote_node, publish_snapshot, save_record_after, shut_down_node,
+    write_random_file,
+};
+use crate::harness::{BINARY, TestDatabase, wait_until};
+
+/// A configuration of the cluster whose S3 service accepts connections and never replies.
+struct SilentArchive {
+    directory: TempDir,
+    _listener: TcpListener,
+}
+
+impl SilentArchive {
+    fn new(database: &TestDatabase) -> Result<Self> {
+        let (directory, listener) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?);
+        let credentials_path = directory.path().join("credentials.toml");
+        fs::write(&credentials_path, "access_key_id = 'id'\nsecret_access_key = 'key'\n")?;
+        let mut config = database.cluster.get_config().clone();
+        config.archive = Some(ArchiveConfig {
+            url: "s3://bucket/prefix".to_owned(),
+            endpoint: Some(format!("http://{}", listener.local_addr()?)),
+            credentials_file: Some(credentials_path),
+            ..ArchiveConfig::default()
+        });
+        config.save(&directory.path().join("cluster.toml"))?;
+        Ok(Self { directory, _listener: listener })
+    }
+
+    fn start_node(&self, database: &TestDatabase, options: &[&str]) -> Result<NodeProcess> {
+        let mut command = Command::new(BINARY);
+        command.args(["postgres", "start", "--cluster"]);
+        command.arg(self.directory.path().join("cluster.toml")).args(options);
+        Ok(NodeProcess::start(command, &database.installation)?)
+    }
+}
+
+const LOGICAL_LEVEL: &str = "-cwal_level=logical";
+const CONSUME_CHANGES: &str =
+    "select count(*) from pg_logical_slot_get_changes('s', null, null) where data like 'table%'";
+
+#[test]
+fn takeovers_checkpoints_and_slots_need_no_archive() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let first = database.start_node(&[LOGICAL_LEVEL])?;
+    let expected_file = write_random_file(&first, "root.crt", 200_000)?;
+    first.endpoint.run_sql(
+        "create table t (n int); select pg_create_logical_replication_slot('s', 'test_decoding')",
+    )?;
+    publish_snapshot(&first)?;
+    first.endpoint.run_sql("insert into t values (1)")?;
+    drop(first);
+
+    let archive = SilentArchive::new(&database)?;
+    let second = archive.start_node(&database, &[LOGICAL_LEVEL])?;
+    assert!(fs::read(second.get_data_directory().join("root.crt"))? == expected_file);
+    assert_eq!(second.endpoint.run_sql(CONSUME_CHANGES)?, "1");
+    second.endpoint.run_sql(
+        "select pg_create_physical_replication_slot('p', true); alter system set work_mem = '7MB';
+         create table u (); checkpoint; drop table u; checkpoint; insert into t values (2)",
+    )?;
+    let position = save_record_after(&second, "")?;
+    let third = archive.start_node(&database, &["--read-node", LOGICAL_LEVEL])?;
+    promote_node(&database, &third)?;
+    let query =
+        format!("{CONSUME_CHANGES}; select count(*) from pg_replication_slots; show work_mem");
+    assert_eq!(third.endpoint.run_sql(&query)?, "1\n2\n7MB");
+    third.endpoint.run_sql("insert into t values (3); alter system set work_mem = '8MB'")?;
+    drop((second, third));
+
+    // The next primary that reaches the archive uploads what its predecessors could not.
+    let fourth = database.start_node(&[LOGICAL_LEVEL])?;
+    assert_eq!(fourth.endpoint.run_sql(&query)?, "1\n2\n8MB");
+    publish_snapshot(&fourth)?;
+    check_restored_primary(&database, position, |node| {
+        assert_eq!(node.endpoint.run_sql("table t; show work_mem")?, "1\n2\n7MB");
+        Ok(())
+    })
+}
+
+#[test]
+fn start_has_unlogged_tables_only_if_the_shutdown_was_archived() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut first = database.start_node(&[])?;
+    first.endpoint.run_sql("create unlogged table t as select generate_series(1, 50000)")?;
+    shut_down_node(&mut first)?;
+    let archive = SilentArchive::new(&database)?;
+    let mut second = archive.start_node(&database, &[])?;
+    assert_eq!(second.endpoint.run_sql("select count(*) from t")?, "50000");
+    second.send_signal(Signal::SIGTERM);
+    wait_until("PostgreSQL has shut down", || Ok(second.read_log().contains("is shut down")))?;
+    drop(second);
+    let third = archive.start_node(&database, &[])?;
+    assert_eq!(third.endpoint.run_sql("select count(*) from t")?, "0");
+    Ok(())
+}
+
+#[test]
+fn upload_of_a_large_file_delays_no_checkpoint() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    publish_snapshot(&database.start_node(&[])?)?;
+    let archive = SilentArchive::new(&database)?;
+    let primary = archive.start_node(&database, &[])?;
+    write_random_file(&primary, "root.crt", 200_000)?;
+    let mut session = crate::harness::Session::connect(&primary.endpoint)?;
+    let reload = std::thread::spawn(move || session.run_sql("select pg_reload_conf()"));
+    wait_until("the reload is requested", || Ok(primary.read_log().contains("received SIGHUP")))?;
+    primary
+        .endpoint
+        .run_sql("select pg_create_physical_replication_slot('s', true); checkpoint")?;
+    assert!(!reload.is_finished());
+    Ok(())
+}
