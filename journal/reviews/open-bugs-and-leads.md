@@ -7,17 +7,14 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 
 | Bug | Cause | What a fix needs |
 |---|---|---|
-| A trimmed log and a lost archive | The replicas keep only the metadata of the import or restore. | Each new metadata snapshot and its WAL on the replicas. |
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A stream without retention | See ../bugs/postgres/bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
 | A copy of the only replica | See ../bugs/log/bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
-| Slots' WAL beyond 1 GiB | See ../bugs/postgres/bug-pgmeta-new-primary-lacks-slot-wal.md. | A start that waits for all of it. |
 | A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
 | A clone in a claim | See ../bugs/log/bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
 | A former directory in a claim | See ../bugs/log/bug-claim-trusts-outdated-directory.md. | `--accept-loss-after` for all stopped replicas, which breaks every documented move. |
 | Slow subscribers | See ../bugs/log/bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
-| A deleted shutdown manifest | See ../bugs/postgres/bug-lost-shutdown-snapshot-empties-unlogged-tables.md. | A record of the upload in another object. |
 | A new archive's lost start | See ../bugs/log/bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
 | A paused only replica and restarted page servers | See ../bugs/log/bug-t13log-restarted-servers-accept-move-of-paused-replica.md. | No fix was attempted. |
 | A replica that is down during a claim | See ../bugs/client/bug-t13log-replica-down-during-claim-misleads-clients.md. | No fix was attempted. |
@@ -96,11 +93,9 @@ Apart from those about moves and copies, these describe delays, refusals or fals
 
 - A stopped old leader's unsaved entries may make a lossless claim need `--accept-loss-after`.
 - An export fails for a foreign segment that only a later segment covers.
-- A repeated restore that picks a newer snapshot may leave a gap in `initial-wal/`, which a primary retries without end under `wal_keep_size`.
 
 ### PostgreSQL
 
-- `end-stream` during a stalled first start deletes that node's state. A crash before the node writes it again was not tried.
 - A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
 

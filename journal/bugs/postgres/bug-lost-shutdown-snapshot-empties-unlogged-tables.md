@@ -19,6 +19,8 @@ A restore after a compute node's snapshot is not checked, because it never uses 
 **Regression.** A model testing the fix found that after a stream, `start` and `promote` each named the other as the remedy. Both now name `end-stream`
 (`refusals_after_a_damaged_stream_end_name_a_remedy_that_works`).
 
-**Limit.** If both copies of a compute primary's last manifest are deleted, the archive is exactly as after a crash just before their upload, and a start
-discards unlogged tables as after that crash (`deleted_snapshot_of_a_shutdown_empties_no_unlogged_table`, which is expected to fail).
-The same holds for a restore at the end of a stream that was later resumed, since only the last end is recorded.
+**Deleted manifests.** If both copies of a compute primary's last manifest were deleted, the archive was exactly as after a crash just before their upload.
+The shutdown now ends by [naming that snapshot in the log](../../design/postgres/metadata-in-the-log.md), so a start uses a replica's copy or refuses
+(`deleted_snapshot_of_a_shutdown_empties_no_unlogged_table`).
+
+**Limit.** A restore at the end of a stream that was later resumed cannot tell that its manifest was deleted, since only the last end is recorded.

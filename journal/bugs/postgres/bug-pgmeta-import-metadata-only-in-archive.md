@@ -16,13 +16,5 @@ has no snapshot and the log is empty. With WAL in the log, a start needs `--acce
 **Cost.** A third copy of those objects in the archive, and one on each log disk, which counts towards `max_log_size`. The first start
 of a log waits for that download. A replica keeps no mirror that exceeds half of its space above 192 MiB. Imports of earlier releases have none.
 
-**Still open.** The archive is lost together with every primary's directory, after the log was trimmed
-(`trimmed_log_outlasts_the_archive_and_every_directory`). A snapshot is of no use without the WAL since its checkpoint. Two designs were rejected:
-
-- Metadata in the log itself: a position is an LSN, so the log has no room for other bytes.
-- A mirror of each new snapshot: the replicas would have to stop trimming at its checkpoint, which a stream never advances, and would hold
-  unlogged tables of any size. Writes would then stop on a full log.
-
-Nothing can rebuild the metadata from what remains. The page servers hold no `pg_xact`, multixacts, relation maps or control file, and the commit
-records are trimmed, so a row without hint bits may be committed or aborted. A fix must replay that state into pages, which changes the record
-format and needs a migration of every cluster. It was not attempted.
+**After the first trim,** this copy is of no use. The replicas then keep [each primary's newest snapshots](../../design/postgres/metadata-in-the-log.md).
+Release 0.2.0 rejected that, because trims would stop at a checkpoint that a stream never advances. A limit on the kept log removes that objection.
