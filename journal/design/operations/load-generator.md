@@ -24,7 +24,22 @@ charged to the servers. The generator also has to show when it, and not the clus
 - **Many client machines** exchange their appends and check their own reads. A star through machine 0 would send 48 GB
   over one link after a 20-minute run from 48 machines, so large values go around a ring: 1 GB on each link.
 
-## Known limit
+## A thread that lacks CPU time
 
-When the generator has far too little CPU, it falls more than 1 s behind, drops every append and times out most reads.
-The report then shows a send delay of about 2 s. That run says nothing about the cluster.
+With a fifth of a CPU for 40,000 reads and 5 MB a second, the generator saved nothing and failed 56% of its reads, while
+the servers were idle. Reads and appends shared one schedule. A read was given up only when 2 s late, so the delay settled
+there; every append was then past its 1 s, and was dropped after being encoded.
+
+| Option | Verdict |
+|---|---|
+| Shed every read that is 100 ms late | It restored all the log in one run. But one stall of 120 ms would fail reads, and a failed read counts even in a void run. |
+| Shed only after a second of being that late | Chosen. In virtual time, a thread with a quarter of the needed time sends every append within 20 ms and uses the rest for reads; stalls of 0.9 s shed nothing. |
+| Shed appends with the reads | An append has 1 s by the workload's definition. It gets a schedule of its own instead, and an expired one is counted at its mean size without being encoded. |
+
+## What the report says about the generator
+
+- **Stalls.** `host_stall_ms` comes from one probe thread, and once showed 2.7 ms while a load thread waited 14 ms for its
+  CPU. Each thread now reads its own run-queue time and page faults once a second. The monitor and the history writers
+  could run on the load threads' CPUs, and now cannot.
+- **Polling.** Tokio does not say whether a turn ran a task, and the generator does not see the library's tasks. So a turn
+  counts as empty if it took under three times the shortest one.

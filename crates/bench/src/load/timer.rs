@@ -81,3 +81,35 @@ impl PreciseTimer {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use surgepage_disk::get_thread_cpu_time;
+
+    use super::*;
+
+    /// Returns the share of the thread's CPU time that counts as polling during short waits.
+    async fn measure_polling_share(timer: &mut PreciseTimer) -> f64 {
+        let initial_cpu_time = get_thread_cpu_time();
+        for _ in 0..500 {
+            timer.wait_until(Instant::now() + POLLING_THRESHOLD / 2).await.unwrap();
+        }
+        timer.take_polling_time().div_duration_f64(get_thread_cpu_time() - initial_cpu_time)
+    }
+
+    #[tokio::test]
+    async fn only_turns_without_work_count_as_polling() {
+        let mut timer = PreciseTimer::new(true).unwrap();
+        let idle_share = measure_polling_share(&mut timer).await;
+        assert!(idle_share > 0.5, "{idle_share}");
+        tokio::spawn(async {
+            loop {
+                let start = Instant::now();
+                while start.elapsed() < Duration::from_micros(10) {}
+                tokio::task::yield_now().await;
+            }
+        });
+        let busy_share = measure_polling_share(&mut timer).await;
+        assert!(busy_share < 0.1, "{busy_share}");
+    }
+}
