@@ -29,6 +29,7 @@ use crate::channel::Channel;
 use crate::knowledge::LogKnowledge;
 use crate::log_service::{LogService, RETRY_DELAY};
 use crate::machines::HedgePolicy;
+use crate::read::ReadQueue;
 use crate::routing::{Router, Routes};
 
 const ADDRESS_FILE_NAME: &str = "replica-addresses.json";
@@ -42,7 +43,8 @@ const METHODS_WITHOUT_EPOCH_CONFIRMATION: [&str; 5] = [
     GetReplicaStatus::METHOD,
 ];
 
-/// A set of connections to one cluster. Clones share it, and any number of calls may run at once.
+/// A set of connections to one cluster. Clones share it, and calls may run concurrently. Once over
+/// 16,384 reads have been in progress for a second, further ones get a retryable refusal.
 ///
 /// Its tasks run on the tokio runtime of its first call, which must outlive the client. They keep
 /// its connections open, and follow log replicas and page servers that move.
@@ -58,6 +60,7 @@ pub(crate) struct SharedState {
     pub reporter_id: u64,
     pub counters: Arc<ActivityCounters>,
     pub read_pacer: ReadPacer,
+    pub read_queue: ReadQueue,
     pub log_service: Arc<LogService>,
     pub router: Arc<Router>,
     pub hedge_policy: HedgePolicy,
@@ -90,6 +93,7 @@ impl SharedState {
             reporter_id: uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53),
             counters: Arc::default(),
             read_pacer: ReadPacer::default(),
+            read_queue: ReadQueue::new(),
             router: Arc::new(Router::new(config, log_service.clone(), connector)),
             log_service,
             hedge_policy: HedgePolicy::default(),

@@ -24,6 +24,7 @@ use crate::channel::{Channel, Target};
 use crate::log_service::LogService;
 use crate::machines::{CopyHealth, ShardCopy};
 use crate::overload::OverloadWindow;
+use crate::read::WorkerQueueLength;
 use crate::retry_budget::RetryBudget;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +43,7 @@ pub(crate) struct Worker {
     /// For the reads of the shards whose first copy it holds.
     pub retry_budget: Arc<RetryBudget>,
     pub overload_window: OverloadWindow,
+    pub queue_length: WorkerQueueLength,
 }
 
 impl ShardCopy for &Arc<Worker> {
@@ -160,6 +162,7 @@ impl RouterState {
                     health: CopyHealth::default(),
                     retry_budget: RetryBudget::new().into(),
                     overload_window: OverloadWindow::new(),
+                    queue_length: WorkerQueueLength::default(),
                 };
                 self.workers.insert(id, Arc::new(worker));
             }

@@ -1,5 +1,6 @@
 //! Page reads: grouping pages by their copies, and retrying until the timeout.
 
+mod admission;
 mod file_copy;
 mod file_size;
 mod probe;
@@ -19,6 +20,8 @@ use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::admission::QueueEntry;
+pub(crate) use self::admission::{ReadQueue, WorkerQueueLength};
 use self::round_driver::RoundDriver;
 use crate::client::SharedState;
 use crate::machines::{PageSlot, RoundFailure, RoundSettings};
@@ -224,6 +227,7 @@ impl<'a> Read<'a> {
     async fn fill_slots(&self, slots: &mut [PageSlot]) -> Result<(), ClientError> {
         let (SharedState { counters, read_pacer, .. }, mut start_time) =
             (&*self.client.shared, self.start_time);
+        let _queue_entry = self.enter_queue(slots[0].page_id)?;
         let pacing_time = self.timeout - PACED_READ_TIMEOUT.min(self.timeout / 2);
         let mut result = Ok(());
         if !read_pacer.first_allowance.initialized() {
@@ -257,6 +261,17 @@ impl<'a> Read<'a> {
             counters.read_latency.record_latency(start_time.elapsed());
         }
         result
+    }
+
+    /// Counts a request for `page_id` as in progress, or refuses it.
+    fn enter_queue(&self, page_id: PageId) -> Result<QueueEntry<'a>, ServiceError> {
+        let SharedState { counters, read_queue, router, .. } = &*self.client.shared;
+        let result = read_queue.admit_request(self.start_time, || {
+            let routes = router.get_cached_routes()?;
+            let worker = routes.copy_sets[routes.get_copy_set_index(page_id)].first()?;
+            Some((worker.queue_length.clone(), routes.workers.len()))
+        });
+        result.inspect_err(|_| _ = counters.failed_reads.fetch_add(1, Relaxed))
     }
 
     /// Learns the client's cap. The poll that confirms the epoch tells whether there may be one.

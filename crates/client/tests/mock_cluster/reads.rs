@@ -338,3 +338,35 @@ async fn file_size_fails_for_good_only_if_every_copy_does() {
         }
     }
 }
+
+#[tokio::test]
+async fn standing_queue_refuses_new_reads_and_keeps_the_admitted_ones() {
+    let mut cluster = MockCluster::start().await;
+    cluster.move_shard(&[0]);
+    let client = cluster.client.clone();
+    cluster.run_with(find_answering_server(&client), |r| r.send_pages(|_| None)).await.unwrap();
+    let mut reads = tokio::task::JoinSet::new();
+    let mut start_read = || {
+        let client = client.clone();
+        reads.spawn(async move { find_answering_server(&client).await });
+    };
+    (0..16_384).for_each(|_| start_read());
+    let mut requests = Vec::new();
+    while requests.len() < 16_384 {
+        requests.push(cluster.requests.recv().await.unwrap());
+    }
+    let wait_for_refusal = async {
+        loop {
+            if let Some(result) = client.get_page(PAGE, POSITION).now_or_never() {
+                return result.unwrap_err();
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let error = cluster.run_with(wait_for_refusal, drop).await;
+    assert!(error.is_retryable() && error.to_string().contains("16384 reads"), "{error}");
+    let send_page = |request: Request| request.send_body(0, &[0; PAGE_SIZE]);
+    requests.into_iter().for_each(send_page);
+    assert!(cluster.run_with(reads.join_all(), send_page).await.iter().all(Result::is_ok));
+    assert_eq!(cluster.run_with(find_answering_server(&client), send_page).await, Ok(0));
+}
