@@ -27,7 +27,7 @@ with 1-12% steal. Each row includes those above it.
 With 500 clients at 80% load, 21% of reads failed before, 6% with the budget, and none with the last two rows. Their p99
 was 150 ms and 1,028 ms, so the corrections for failover have a price there.
 
-Not built: failing excess reads early, which breaks the promise to retry until the timeout; serving the newest first, which
+Not built: serving the newest first, which
 starves a closed loop; and a window that follows latency, which collapses on a slow link.
 
 ## Wrong guesses
@@ -48,3 +48,15 @@ was saturated on the 8-core VM. On 32 cores, before slow start, the means of fiv
 With every change, and 0.1% steal, they were 87,000, 106,000, 136,000 and 120,000 at 100,000, 150,000, 300,000 and 1 million. So reads
 fail below the highest rate that the core can answer. An untested guess: the worker gives 64 first turns for each turn of a backlog,
 so near capacity it serves most clients one read at a time, and refuses the few that have a backlog.
+
+## A bound on the client's queue
+
+The window limits what servers see, but not what waits in the client. An open loop on a quarter of a CPU had 297,000 reads in
+5 GB, because only the timeout ended one.
+
+| Option | Verdict |
+|---|---|
+| A fixed limit | It fails a program that starts 20,000 reads at once and would finish them in 0.1 s. |
+| A semaphore in front of the reads | The waiting reads are still unbounded, and those of one unavailable shard block all others. |
+| A limit for each worker | With 1,000 workers it bounds nothing. |
+| Refuse once 16,384 requests have been in progress for a second, except for a worker with less than its share of 8,192 | Chosen. The queue holds at most a second of arrivals beyond the limit, and then returns to it. Below 8,192 a read pays one counter. |
