@@ -92,20 +92,28 @@ pub async fn restore_files(
     let snapshot = store.restore_snapshot(position, &user_files.data_directory).await?;
     user_files.merge_cluster_files(store, &load_state(store, &snapshot).await?.user_files).await?;
     if !store.is_compute_snapshot(&snapshot) {
-        write_repair_start(&user_files.data_directory, &snapshot)?;
+        write_repair_start(store, &user_files.data_directory, &snapshot).await?;
     }
     Ok(snapshot)
 }
 
 /// Makes the library repair what a stock server's WAL omits, if the node becomes the primary without
 /// the files of that server's shutdown.
-fn write_repair_start(data_directory: &Path, snapshot: &Snapshot) -> Result<()> {
+async fn write_repair_start(
+    store: &MetadataStore,
+    data_directory: &Path,
+    snapshot: &Snapshot,
+) -> Result<()> {
     // A shutdown checkpoint can be the end of a stream, and then it follows streamed WAL.
     let is_shutdown = ControlFile::read(data_directory)?.get_checkpoint() == snapshot.redo_start;
     let start = if is_shutdown { Position(0) } else { snapshot.redo_start };
+    let text = match snapshot.find_repair_start() {
+        Some(contents) => store.read_file(contents).await?,
+        None => start.0.to_string().into(),
+    };
     let path = data_directory.join(REPAIR_START_PATH);
     path.parent().map_or(Ok(()), fs::create_dir_all).with_path(&path)?;
-    fs::write(&path, start.0.to_string()).with_path(&path)
+    fs::write(&path, text).with_path(&path)
 }
 
 /// Returns the cluster's current files. Until its first primary, those are in `snapshot`.

@@ -32,6 +32,7 @@ mod slot_files;
 mod slot_limits;
 mod slru_history;
 mod state_log;
+mod stream_snapshots;
 mod tls_fallback;
 mod user_files;
 mod wal_history;
@@ -260,7 +261,8 @@ impl ComputeNode {
             Launcher::prepare(installation, &directory, options, config.enable_test_features)?;
 
         let (flusher, heartbeat, restored_wal_phase) = Default::default();
-        let identity = snapshot.identity;
+        let (identity, follows_stock_server) =
+            (snapshot.identity, !store.is_compute_snapshot(&snapshot));
         let slru_history = SlruHistory::new(&store, &data_directory, &snapshot.files);
         let file_inventory = FileInventory::open(&data_directory, &snapshot)?;
         let publisher = Publisher::new(&store, &snapshot.files).await?.into();
@@ -381,6 +383,9 @@ impl ComputeNode {
         };
         tasks.spawn(promoter.serve_requests(promotion_listener));
         tasks.spawn(durable_files::save_edits(context.clone()));
+        if options.role == Role::ReadNode && follows_stock_server {
+            tasks.spawn(stream_snapshots::publish_restartpoints(context.clone()));
+        }
         tasks.spawn(state_log::upload_states(context.clone()));
         tasks.spawn(publisher::publish_checkpoints(context.clone()));
         tasks.spawn(file_inventory::check_periodically(context.clone()));

@@ -101,7 +101,7 @@ fn check_server(data_directory: &Path, capacity_settings: [u32; 5]) -> Result<()
     Ok(())
 }
 
-fn check_databases(data_directory: &Path) -> Result<()> {
+pub fn check_databases(data_directory: &Path) -> Result<()> {
     for (name, depth) in [("base", 1), ("pg_tblspc", 3)] {
         for entry in WalkDir::new(data_directory.join(name)).min_depth(depth).max_depth(depth) {
             let entry = entry.map_err(io::Error::from)?;

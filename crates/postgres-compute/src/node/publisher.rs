@@ -270,7 +270,7 @@ impl Publisher {
         let protected = durable_files::list_protected_chunks(context).await?;
         let wal_start = context
             .store
-            .delete_unneeded_objects(&mut self.chunk_references, protected, context.identity)
+            .delete_unneeded_objects(&mut self.chunk_references, Some(protected), context.identity)
             .await?;
         context.snapshot_wal_start.send_replace(Some(wal_start));
         context.store.pin_snapshot_wal(wal_start).await

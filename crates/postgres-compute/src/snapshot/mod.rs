@@ -53,6 +53,7 @@ use surgepage_config::file_access::run_restricted;
 use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS, WalIdentity};
+use surgepage_postgres_preload::message::REPAIR_START_PATH;
 pub use upload::{compute_local_digest, read_identical_file};
 
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
@@ -103,6 +104,11 @@ impl Snapshot {
         Ok(Self { identity, redo_start, wal_headers, files, user_files, state_version, shutdown })
     }
 
+    /// Returns the file [`REPAIR_START_PATH`], which only a read node's snapshot of a stream has.
+    pub fn find_repair_start(&self) -> Option<&Contents> {
+        self.files.get(REPAIR_START_PATH)
+    }
+
     pub fn list_file_sets(&self) -> Vec<&FileSet> {
         let shutdown_files = self.shutdown.iter().map(|shutdown| &shutdown.files);
         [&self.files, &self.user_files].into_iter().chain(shutdown_files).collect()
@@ -113,7 +119,9 @@ impl Snapshot {
     async fn restore(&self, store: &MetadataStore, data_directory: &Path) -> Result<()> {
         let staging = create_staging_directory(data_directory)?;
         let mut files = store.select_initial_files(&self.files, data_directory).await?;
-        files.retain(|_, contents| !matches!(contents, Contents::Hole { .. }));
+        files.retain(|path, contents| {
+            path != REPAIR_START_PATH && !matches!(contents, Contents::Hole { .. })
+        });
         store.download_files(staging.path(), &files).await?;
         for name in self.files.keys().filter(|path| !path.contains('/')) {
             let path = data_directory.join(name);

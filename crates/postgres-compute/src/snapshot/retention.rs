@@ -42,15 +42,15 @@ pub struct ProtectedChunks {
 
 impl MetadataStore {
     /// Runs after a snapshot of a running primary, which makes earlier primaries' shutdown files
-    /// obsolete.
+    /// obsolete. A read node has no `protected` chunks and no fence, so it deletes only the chunks of
+    /// the snapshots that it deletes.
     /// Returns the argument for [`Self::pin_snapshot_wal`].
     pub async fn delete_unneeded_objects(
         &self,
         references: &mut ChunkReferences,
-        protected: ProtectedChunks,
+        protected: Option<ProtectedChunks>,
         identity: WalIdentity,
     ) -> Result<Position> {
-        let ProtectedChunks { primary, chunks: mut needed_chunks, next_chunk } = protected;
         let retention_start = self.get_archive().await?.find_retention_start().await?;
         let list_manifests =
             async || tokio::try_join!(self.list_snapshots(), self.list_history_entries());
@@ -94,18 +94,28 @@ impl MetadataStore {
             list_object_names(&names, &entries).map(|name| references.0.get(&name)).collect();
         let mut unneeded_chunks = Vec::new();
         if let (Some(retained_chunks), Some(maps)) = (retained_chunks, free_space_maps) {
+            let mut needed_chunks = BTreeSet::from_iter(list_chunks(&maps));
             needed_chunks.extend(retained_chunks.into_iter().flat_map(|summary| &summary.chunks));
-            needed_chunks.extend(list_chunks(&maps));
+            let summaries = unneeded_objects.iter().filter_map(|name| references.0.get(name));
+            let released_chunks =
+                BTreeSet::from_iter(summaries.flat_map(|summary| &summary.chunks));
             for [uploader, sequence] in chunks {
                 let id = ChunkId { uploader, sequence };
-                if !needed_chunks.contains(&id)
-                    && (uploader != next_chunk.uploader || id < next_chunk)
-                {
+                let may_delete = match &protected {
+                    Some(ProtectedChunks { chunks, next_chunk, .. }) => {
+                        !chunks.contains(&id)
+                            && (uploader != next_chunk.uploader || id < *next_chunk)
+                    }
+                    None => released_chunks.contains(&id),
+                };
+                if may_delete && !needed_chunks.contains(&id) {
                     unneeded_chunks.push(format_chunk_name(id));
                 }
             }
         }
-        self.check_primary(primary).await?;
+        if let Some(ProtectedChunks { primary, .. }) = protected {
+            self.check_primary(primary).await?;
+        }
         references.0.retain(|name, _| !unneeded_objects.contains(name));
         self.delete_objects(unneeded_objects).await?;
         self.delete_objects(unneeded_chunks).await?;
@@ -136,7 +146,8 @@ impl MetadataStore {
                 && let Some(mut snapshot) = self.load_undamaged_manifest::<Snapshot>(&name).await?
             {
                 // A restore at a stock server's shutdown uses the files of that shutdown.
-                let is_from_stock_server = !self.is_compute_snapshot(&snapshot);
+                let is_from_stock_server =
+                    !self.is_compute_snapshot(&snapshot) && snapshot.find_repair_start().is_none();
                 snapshot.shutdown.take_if(|_| !is_from_stock_server);
                 let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
                 references.0.insert(name, ManifestSummary { chunks, is_from_stock_server });

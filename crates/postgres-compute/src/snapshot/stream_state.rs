@@ -38,17 +38,26 @@ impl MetadataStore {
         self.store_manifest(OBJECT_NAME, StreamState { last_primary, end }).await
     }
 
+    /// Returns whether a stream has begun, and has neither been ended nor been replaced by a node.
+    pub async fn is_stream_open(&self) -> Result<bool> {
+        let last_primary = self.find_last_primary().await?;
+        let state = self.load_manifest::<StreamState>(OBJECT_NAME).await?;
+        Ok(state.is_some_and(|state| state.end.is_none() && state.last_primary == last_primary))
+    }
+
     /// Returns whether the last stream ended at `position`, with a snapshot of the stopped server.
     pub(super) async fn has_archived_stream_end(&self, position: Position) -> Result<bool> {
         let end = self.load_manifest::<StreamState>(OBJECT_NAME).await?.and_then(|state| state.end);
         Ok(end.is_some_and(|end| end.position == position && end.data_directory.is_some()))
     }
 
-    /// Returns whether a compute node took `snapshot`. Those of format version 1 have no durable
+    /// Returns whether a compute primary took `snapshot`. Those of format version 1 have no durable
     /// state, and unlike one from the end of a stream, no files of a shutdown.
     pub fn is_compute_snapshot(&self, snapshot: &Snapshot) -> bool {
         snapshot.state_version.is_some()
-            || (snapshot.redo_start >= self.log_start && snapshot.shutdown.is_none())
+            || (snapshot.redo_start >= self.log_start
+                && snapshot.shutdown.is_none()
+                && snapshot.find_repair_start().is_none())
     }
 
     /// Fails if a stream was the log's last writer, and is not known to be complete at `log_end`.

@@ -18,6 +18,8 @@ use crate::harness::{
     BINARY, ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until,
     wait_until_true,
 };
+use crate::incomplete_wal::COPY_SCRIPT;
+use crate::stream_end::{DESCENDING_SCRIPT, check_repaired_pages, end_stream};
 
 const HAS_WAITING_COMMIT: &str =
     "select count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep'";
@@ -98,38 +100,67 @@ fn stream_saves_every_synchronous_commit_of_a_stock_primary() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stream stops the archive's retention")]
-fn archived_log_expires_while_a_stream_runs() {
-    let run_scenario = || -> Result<bool> {
-        let Some(installation) = Installation::find_for_test() else { return Ok(false) };
-        let mut primary = TemporaryServer::create(&installation, &[])?;
-        primary.append_settings(&["fsync = off"])?;
-        primary.start()?;
-        let database =
-            TestDatabase::import(&take_backup_for_stream(&primary.endpoint)?, |config| {
-                config.shard_count = 4;
-                let archive = config.archive.as_mut().unwrap();
-                archive.min_snapshot_distance = ByteSize::mib(1);
-                archive.upload_interval = Duration::from_millis(100);
-            })?;
-        let _stream = ChildGuard::spawn(&mut create_stream_command(&database, &primary.endpoint))?;
-        let (config, runtime) = (database.cluster.get_config(), &database.runtime);
-        let archive = runtime.block_on(Archive::open(config))?;
-        let shards = ShardSet((0..config.shard_count).map(ShardId).collect());
-        let expired_position = config.start_position + 2 * SEGMENT_BYTES;
-        wait_until("every shard has a later snapshot", || {
-            primary.endpoint.run_sql(
-                "select pg_logical_emit_message(false, '', repeat('x', 2000000)); checkpoint",
-            )?;
-            let starts = runtime.block_on(archive.find_replay_starts(&shards))?;
-            Ok(starts.values().all(|start| *start > expired_position))
-        })?;
+fn archived_log_expires_while_a_stream_and_a_read_node_run() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut primary = TemporaryServer::create(&installation, &[])?;
+    primary.append_settings(&["fsync = off"])?;
+    primary.start()?;
+    let database = TestDatabase::import(&take_backup_for_stream(&primary.endpoint)?, |config| {
+        config.shard_count = 4;
+        let archive = config.archive.as_mut().unwrap();
+        archive.min_snapshot_distance = ByteSize::mib(1);
+        archive.upload_interval = Duration::from_millis(100);
+    })?;
+    let start_stream =
+        || ChildGuard::spawn(&mut create_stream_command(&database, &primary.endpoint));
+    let stream = start_stream()?;
+    let read_node = database.start_node(&["--read-node"])?;
+    primary.endpoint.run_sql(&format!("{COPY_SCRIPT}; {DESCENDING_SCRIPT}"))?;
+    primary
+        .endpoint
+        .run_sql("create unlogged table u (n int primary key); create table t (n int)")?;
+    let (config, runtime) = (database.cluster.get_config(), &database.runtime);
+    let archive = runtime.block_on(Archive::open(config))?;
+    let mut row_count = 0;
+    let mut run_checkpoint = || {
+        row_count += 1;
+        primary.endpoint.run_sql(
+            "begin; insert into t values (1); rollback; insert into t values (0);
+             select pg_logical_emit_message(false, '', repeat('x', 2000000)); checkpoint",
+        )?;
+        read_node.endpoint.wait_for_replay(&primary.endpoint)?;
+        read_node.endpoint.run_sql("checkpoint")
+    };
+    let shards = ShardSet((0..config.shard_count).map(ShardId).collect());
+    let expired_position = config.start_position + 2 * SEGMENT_BYTES;
+    wait_until("every shard has a later snapshot", || {
+        run_checkpoint()?;
+        let starts = runtime.block_on(archive.find_replay_starts(&shards))?;
+        Ok(starts.values().all(|start| *start > expired_position))
+    })?;
+    // A jump of the time also discards unfinished page snapshots, so it cannot come earlier.
+    wait_until("the start of the archived log expires", || {
+        run_checkpoint()?;
         for elapsed in [Duration::ZERO, Duration::from_hours(30 * 24)] {
             runtime.block_on(archive.delete_expired(&mut elapsed.into(), Position::MAX))?;
         }
         Ok(runtime.block_on(archive.read_log_start())? > config.start_position)
-    };
-    assert!(run_scenario().unwrap(), "known issue: a stream stops the archive's retention");
+    })?;
+
+    // The stream continues from a read node's snapshot, which does not pass for a primary's.
+    drop((stream, read_node));
+    let stream = start_stream()?;
+    primary.endpoint.run_sql("insert into t values (0)")?;
+    database.start_node(&["--read-node"])?.endpoint.wait_for_replay(&primary.endpoint)?;
+    drop(stream);
+    assert_error_contains(database.start_node(&[]), "not known to have shut down");
+    end_stream(&database, "--accept-loss")?;
+    let node = database.start_node(&[])?;
+    let rows = node
+        .endpoint
+        .run_sql("select count(*), sum(n) from t; insert into u values (7); table u")?;
+    assert_eq!(rows, format!("{}|0\n7", row_count + 1));
+    check_repaired_pages(&node.endpoint)
 }
 
 fn check_commit_waits_for_a_majority(database: &TestDatabase, primary: &Endpoint) -> Result<()> {

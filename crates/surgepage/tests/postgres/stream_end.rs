@@ -117,13 +117,13 @@ fn first_primary_reads_restored_pages_after_their_images() -> Result<()> {
 }
 
 /// Follows [`COPY_SCRIPT`]. The sequence has a dead row in `pg_sequence`, and descends.
-const DESCENDING_SCRIPT: &str = "
+pub const DESCENDING_SCRIPT: &str = "
     create unlogged sequence descending increment -1; alter sequence descending increment -1000;
     select nextval('descending'); alter sequence descending set logged; create table used (n bigint);
     insert into used select nextval('descending') from generate_series(1, 20)";
 
 /// Checks the pages of [`COPY_SCRIPT`] on the primary at `endpoint`.
-fn check_repaired_pages(endpoint: &Endpoint) -> Result<()> {
+pub fn check_repaired_pages(endpoint: &Endpoint) -> Result<()> {
     // The range map grows to a second page, which moves the summaries of the first ranges.
     let rows = endpoint.run_sql(
         "\\connect copy
