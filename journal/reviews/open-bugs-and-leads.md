@@ -9,7 +9,6 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 |---|---|---|
 | An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
-| A stream without retention | See ../bugs/postgres/bug-t8ops-stream-disables-retention.md. | A PostgreSQL that replays the stream. |
 | A copy of the only replica | See ../bugs/log/bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
 | A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
 | A clone in a claim | See ../bugs/log/bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
