@@ -37,6 +37,21 @@ The replicated state has one **record**: an opaque value of up to 1 MiB, the obj
 The methods need the writer role. Otherwise every reader's credential could fetch the server's TLS key, which only the archive's credentials could before.
 A read node with a reader's credential therefore uses the archive, and `ALTER SYSTEM` waits up to 1 s for its upload so that such a node normally sees it.
 
+## Measurements
+
+Seconds until the command reports, after a crash of the primary of an empty database with a logical slot. Each cell has three runs of a test build on a busy
+32-core machine. A mock S3 service delayed or withheld every reply, to the replicas too. Rows, a setting and the slot's changes were checked after each takeover.
+
+| Archive | `promote` | `start` |
+|---|---|---|
+| No delay | 0.34-0.37 | 0.40-0.45 |
+| 150 ms a request | 1.19-1.25 | 2.21-2.38 |
+| Silent | 0.58-0.60 | 1.73-1.87 |
+
+In earlier runs of 0.2.0, a promotion took 7.5 s at 150 ms, and both commands failed in an outage. A slow archive now costs more than a silent one, probably because a
+takeover loads the snapshot's manifest several times, and each read stays just below the 200 ms limit. It also still copies the WAL since the snapshot to
+its own directory before the fence, which a complete record makes unnecessary.
+
 ## What still needs the archive
 
 - Snapshots. During an outage, a `start` replays all WAL since the last one. A promotion does not.
