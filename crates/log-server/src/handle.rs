@@ -314,7 +314,7 @@ async fn check_peer_epoch(
     let epoch = handle.inspect_replica(Replica::find_end_epoch);
     if peer_epoch != epoch {
         let reason = format!("the peer's log has epoch {peer_epoch}, but this log has {epoch}");
-        return Err(ServiceError::Unavailable { reason }.into());
+        return Err(ServiceError::unavailable(reason).into());
     }
     Ok(())
 }

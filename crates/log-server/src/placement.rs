@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_log::{ChangeSubject, EncodedShardMap, Replica, Request};
+use surgepage_log::{ChangeSubject, EncodedShardMap, Request};
 use surgepage_placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
 use surgepage_protocol::control::change_version::ChangeVersion;
@@ -68,8 +68,7 @@ pub(crate) async fn change_servers(
 
 /// Encodes `map` outside the replica's lock.
 async fn encode_map_request(handle: &LogHandle, map: ShardMap) -> Request {
-    let allows_compact = handle.inspect_replica(Replica::allows_compact_map);
-    let map = handle.run_blocking(move |_| EncodedShardMap::new(&map, allows_compact)).await;
+    let map = handle.run_blocking(move |_| EncodedShardMap::new(&map)).await;
     Request::ReplaceShardMap(map)
 }
 
@@ -89,17 +88,9 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         tokio::time::sleep(if is_starting { STARTUP_INTERVAL } else { PLANNING_INTERVAL }).await;
         // A follower decodes each map too, so that it is ready to lead.
         let map = handle.load_shard_map().await;
-        let (status, reports, min_checkpoint, needs_compaction) =
-            handle.inspect_replica(|replica| {
-                let is_oversized = replica.get_log().get_state().get_shard_map().is_oversized();
-                let needs_compaction = is_oversized && replica.allows_compact_map();
-                (
-                    replica.get_status(),
-                    replica.list_reports(),
-                    replica.get_min_checkpoint(),
-                    needs_compaction,
-                )
-            });
+        let (status, reports, min_checkpoint) = handle.inspect_replica(|replica| {
+            (replica.get_status(), replica.list_reports(), replica.get_min_checkpoint())
+        });
         driver.take_if(|driver| driver.term != status.term);
         let Some(reports) = reports else {
             handle.0.placement_status.send_replace(None);
@@ -122,12 +113,6 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         match find_empty_server_problem(&driver.map, &status) {
             Some(problem) => handle.0.disk_problems.set_problem(problem),
             None => handle.0.disk_problems.clear_problem(EMPTY_SERVER_PROBLEM),
-        }
-        if needs_compaction {
-            let map = ShardMap { version: driver.map.version + 1, ..ShardMap::clone(&driver.map) };
-            // The next iteration repeats a proposal that failed.
-            let _ = propose_map(handle, map).await;
-            continue;
         }
         if driver.planned_input.as_ref() == Some(&input) {
             continue;

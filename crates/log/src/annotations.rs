@@ -1,9 +1,10 @@
-//! Replicated state that a version-1 replica can carry without understanding it.
+//! Replicated state that a replica of an older release can carry without understanding it.
 //!
 //! Postcard has no optional fields, so a new command or state field would stop a rolling upgrade.
 //! Annotations are JSON instead. A change follows the encoding of a command that has no effect, and
-//! a snapshot holds them as an extra member of the shard map's JSON. A version-1 replica may drop
-//! them or pass on older ones, so every use must be safe with missing or outdated values.
+//! a snapshot holds them as an extra member of the shard map's JSON. Such a replica drops those that
+//! it does not know, so their use must be safe with missing or outdated values, or wait for
+//! `cluster_version`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
@@ -71,7 +72,7 @@ pub(crate) struct Annotations {
     /// The keys of recently cancelled or ended sessions, whose late requests open nothing.
     pub ended_keys: VecDeque<u64>,
     pub silence: WriterSilence,
-    /// The last id that version 1 gave a lease. It counted from 1.
+    /// The last id that release 0.1.0 gave a lease. It counted from 1.
     pub last_version_1_lease: u64,
     /// The last term whose leader no proven majority has elected, so that it may have lacked records.
     pub unproven_term: u64,
@@ -99,7 +100,7 @@ pub(crate) struct Annotations {
 }
 
 /// How long the exclusive session `writer` has been idle under the leader of `term`. A later term
-/// invalidates it, since a leader of an earlier release does not reset it.
+/// invalidates it, since a leader of 0.1.x did not reset it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WriterSilence {
     pub term: u64,
@@ -107,7 +108,7 @@ pub(crate) struct WriterSilence {
     pub idle_time: Duration,
 }
 
-/// The CRC-32C of each of a session's last batches. Earlier releases keep none.
+/// The CRC-32C of each of a session's last batches. Release 0.1.x kept none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BatchChecksums {
     last_sequence: u64,
@@ -161,7 +162,7 @@ impl Annotations {
         }
     }
 
-    /// Returns the name of the client of `writer`. A version-1 client states none.
+    /// Returns the name of the client of `writer`. A client may state none.
     pub fn get_client_name(&self, writer: WriterId) -> String {
         let name = self.writers.get(&writer).and_then(|holder| holder.client_name.clone());
         name.unwrap_or_else(|| format!("writer:{writer}"))

@@ -50,7 +50,7 @@ const ARENA_BYTES: usize = 8 << 20;
 /// Enough for the entries that a replica keeps in memory.
 const MAX_FULL_ARENAS: usize = 12;
 
-/// A change to the replicated state that holds no records. A version-1 replica cannot decode a new
+/// A change to the replicated state that holds no records. A replica of 0.2.0 cannot decode a new
 /// variant, so new state is an [`Annotation`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ControlCommand {

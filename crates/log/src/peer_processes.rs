@@ -30,7 +30,7 @@ pub struct PeerProcesses {
 }
 
 impl PeerProcesses {
-    /// Takes the `incarnation` that answered at the address of `peer`. Version 1 states none.
+    /// Takes the `incarnation` that answered at the address of `peer`.
     pub fn set_incarnation(&mut self, peer: ReplicaId, incarnation: Option<u64>) {
         if self.incarnations.insert(peer, incarnation) != Some(incarnation) {
             self.rejections.retain(|(id, _), _| *id != peer);
@@ -49,11 +49,6 @@ impl PeerProcesses {
     /// Returns whether no other process than `incarnation` is known at the address of `peer`.
     pub fn is_current(&self, peer: ReplicaId, incarnation: u64) -> bool {
         self.incarnations.get(&peer).copied().flatten().is_none_or(|known| known == incarnation)
-    }
-
-    /// Returns whether `peer` is known to be newer than version 1.
-    pub fn is_upgraded(&self, peer: ReplicaId) -> bool {
-        matches!(self.incarnations.get(&peer), Some(Some(_)))
     }
 
     /// Returns [`Self::is_current`] for the sender of a message, and records a rejection.

@@ -2,7 +2,7 @@
 //! would stall commits.
 //!
 //! A small map is JSON. A large one is [`COMPACT_MARKER`], its [`ShardMapId`] and a [`CompactMap`]
-//! in postcard encoding, which a version-1 replica cannot read.
+//! in postcard encoding. Release 0.1.x stored large maps as JSON too.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -15,7 +15,7 @@ use surgepage_protocol::{DecodeError, ServerId, WorkerId};
 /// No JSON text contains this byte.
 pub(crate) const COMPACT_MARKER: u8 = 0;
 
-/// A larger map gets the compact encoding where that is allowed.
+/// A larger map gets the compact encoding.
 const MAX_JSON_BYTES: usize = 64 << 10;
 
 /// Copies are indexes in `workers`.
@@ -114,10 +114,10 @@ pub struct EncodedShardMap {
 }
 
 impl EncodedShardMap {
-    /// Encodes `map`. Pass [`crate::Replica::allows_compact_map`] as `allows_compact`.
-    pub fn new(map: &ShardMap, allows_compact: bool) -> Self {
+    /// Encodes `map`.
+    pub fn new(map: &ShardMap) -> Self {
         let mut bytes = serde_json::to_vec(map).expect("a shard map serializes to JSON");
-        if allows_compact && bytes.len() > MAX_JSON_BYTES {
+        if bytes.len() > MAX_JSON_BYTES {
             bytes = crate::encode_postcard(&(COMPACT_MARKER, map.get_id(), CompactMap::new(map)));
         }
         let summary = Arc::new(MapSummary::new(map).into());
@@ -136,11 +136,6 @@ impl EncodedShardMap {
 
     pub(crate) fn is_compact(&self) -> bool {
         self.bytes.first() == Some(&COMPACT_MARKER)
-    }
-
-    /// Returns whether the map is JSON only because the compact encoding was not allowed.
-    pub fn is_oversized(&self) -> bool {
-        !self.is_compact() && self.bytes.len() > MAX_JSON_BYTES
     }
 
     /// Takes the decoded `map`, so that a new leader that starts from it need not decode it.
@@ -180,7 +175,7 @@ impl PartialEq for EncodedShardMap {
 
 impl From<ShardMap> for EncodedShardMap {
     fn from(map: ShardMap) -> Self {
-        Self::new(&map, false)
+        Self::new(&map)
     }
 }
 
@@ -226,7 +221,7 @@ mod tests {
     #[test]
     fn large_map_is_compact_in_entries_and_snapshots() {
         let (map, mut state) = (build_map(1000, 65_536), LogState::new(Position(0)));
-        let bytes = ControlCommand::SetShardMap(EncodedShardMap::new(&map, true)).encode();
+        let bytes = ControlCommand::SetShardMap(EncodedShardMap::new(&map)).encode();
         state.apply_control(ControlCommand::decode(&bytes).unwrap());
         state.apply_control(ControlCommand::Annotate(Annotation::Lease(
             Default::default(),
@@ -240,8 +235,8 @@ mod tests {
 
     #[test]
     fn entry_has_the_usual_encoding_and_shares_only_a_compact_map() {
-        for allows_compact in [false, true] {
-            let map = EncodedShardMap::new(&build_map(100, 4096), allows_compact);
+        for (map, is_compact) in [(build_map(3, 256), false), (build_map(100, 4096), true)] {
+            let map = EncodedShardMap::new(&map);
             let command = ControlCommand::SetShardMap(map.clone());
             let mut builder = EntryBuilder::new(1, Default::default());
             builder.push_control(&command);
@@ -251,16 +246,15 @@ mod tests {
             state.apply_entry(&entry);
             assert!(*state.get_shard_map() == map);
             let start = Bytes::from(state.get_shard_map().clone()).as_ptr();
-            assert_eq!(entry.content.as_ptr_range().contains(&start), allows_compact);
+            assert_eq!(entry.content.as_ptr_range().contains(&start), is_compact);
         }
     }
 
     #[test]
-    fn version_1_reads_every_map_that_is_small_or_may_not_be_compact() {
-        for (map, allows_compact) in [(build_map(3, 256), true), (build_map(1000, 4096), false)] {
-            let bytes = Bytes::from(EncodedShardMap::new(&map, allows_compact));
-            assert!(serde_json::from_slice::<ShardMap>(&bytes).unwrap() == map);
-        }
+    fn stored_large_json_map_still_decodes() {
+        let map = build_map(1000, 4096);
+        let stored = EncodedShardMap::try_from(Bytes::from(serde_json::to_vec(&map).unwrap()));
+        assert!(stored.unwrap().decode_map() == Ok(map));
     }
 
     #[test]

@@ -216,7 +216,7 @@ impl LogState {
         // Clients of every release report this code as an unknown outcome after a lost reply.
         checksum.map(|_| Some(original)).ok_or_else(|| ServiceError::Fenced {
             reason: format!(
-                "session {writer} has ended, because an earlier release has saved its sequence \
+                "session {writer} has ended, because release 0.1.x has saved its sequence \
                  {sequence} without a checksum, so the resent batch cannot be compared"
             ),
         })

@@ -6,11 +6,19 @@ use surgepage_format::{PageId, Position};
 use crate::control::change_version::ChangeVersion;
 use crate::{LeaseId, ReplicaId};
 
-/// Starts the reason of a worker that refuses a read for overload. Version 1 has no code for that.
-const OVERLOAD_PREFIX: &str = "the worker is overloaded";
-
-/// Starts the reason of a worker whose disk fails to read a page.
-const UNREADABLE_PREFIX: &str = "the disk failed a read";
+/// Why a node is unavailable, where that changes what its caller does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnavailableCause {
+    /// The worker has more reads than it can serve.
+    Overload,
+    /// The worker's disk has failed to read the page.
+    UnreadablePage,
+    /// Any other cause, or one that the node does not state.
+    #[default]
+    #[serde(other)]
+    Other,
+}
 
 /// A node's refusal of a request. It is the JSON body of an error frame, tagged by `code`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -46,7 +54,11 @@ pub enum ServiceError {
     SequenceTooOld { expected_sequence: u64 },
     /// The node cannot answer now. Retryable. The outcome of an append is unknown.
     #[error("unavailable: {reason}")]
-    Unavailable { reason: String },
+    Unavailable {
+        reason: String,
+        #[serde(default)]
+        cause: UnavailableCause,
+    },
     /// The writer session is closed, expired, or replaced by an exclusive writer.
     #[error("the writer is fenced: {reason}")]
     Fenced { reason: String },
@@ -88,27 +100,30 @@ impl ServiceError {
 
     /// Creates a [`Self::Unavailable`].
     pub fn unavailable(reason: impl ToString) -> Self {
-        Self::Unavailable { reason: reason.to_string() }
+        Self::Unavailable { reason: reason.to_string(), cause: UnavailableCause::Other }
     }
 
     /// Creates the [`Self::Unavailable`] of a worker that has more reads than it can serve.
     pub fn overloaded(reason: impl std::fmt::Display) -> Self {
-        Self::Unavailable { reason: format!("{OVERLOAD_PREFIX}: {reason}") }
+        // Clients and servers of 0.2.0 test this prefix, and that of `unreadable_page`.
+        let reason = format!("the worker is overloaded: {reason}");
+        Self::Unavailable { reason, cause: UnavailableCause::Overload }
     }
 
     /// Returns whether [`Self::overloaded`] created the error.
     pub fn is_overload(&self) -> bool {
-        matches!(self, Self::Unavailable { reason } if reason.starts_with(OVERLOAD_PREFIX))
+        matches!(self, Self::Unavailable { cause: UnavailableCause::Overload, .. })
     }
 
     /// Creates the [`Self::Unavailable`] of a worker whose disk has failed to read a page.
     pub fn unreadable_page(page_id: PageId) -> Self {
-        Self::Unavailable { reason: format!("{UNREADABLE_PREFIX} of page {page_id}") }
+        let reason = format!("the disk failed a read of page {page_id}");
+        Self::Unavailable { reason, cause: UnavailableCause::UnreadablePage }
     }
 
     /// Returns whether [`Self::unreadable_page`] created the error.
     pub fn is_unreadable_page(&self) -> bool {
-        matches!(self, Self::Unavailable { reason } if reason.starts_with(UNREADABLE_PREFIX))
+        matches!(self, Self::Unavailable { cause: UnavailableCause::UnreadablePage, .. })
     }
 
     /// Creates a [`Self::Corrupt`].
@@ -167,5 +182,27 @@ impl From<serde_json::Error> for DecodeError {
 impl From<DecodeError> for ServiceError {
     fn from(error: DecodeError) -> Self {
         Self::invalid(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn details_are_fields_whatever_the_reason_says() {
+        let parse_error = |json: &str| serde_json::from_str::<ServiceError>(json).unwrap();
+        for error in [
+            ServiceError::overloaded("the queue is full"),
+            ServiceError::unreadable_page(PageId::new(1, 2)),
+            ServiceError::corrupt("page 1:2").with_previous_interval_end(Some(Position(7))),
+        ] {
+            assert_eq!(parse_error(&serde_json::to_string(&error).unwrap()), error);
+        }
+        for fields in [r#""reason": "the worker is overloaded""#, r#""reason": "", "cause": "new""#]
+        {
+            let error = parse_error(&format!(r#"{{"code": "unavailable", {fields}}}"#));
+            assert!(error.is_retryable() && !error.is_overload(), "{error:?}");
+        }
     }
 }

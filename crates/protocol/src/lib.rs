@@ -21,6 +21,6 @@ pub mod records;
 pub mod shard;
 mod version;
 
-pub use error::{DecodeError, ServiceError};
+pub use error::{DecodeError, ServiceError, UnavailableCause};
 pub use ids::{LeaseId, NodeId, ReplicaId, ServerId, WorkerId, WriterId};
 pub use version::ProtocolVersion;

@@ -57,6 +57,8 @@ pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
             }
             _ => {}
         }
+        let is_missing = matches!(error, UploadError::Archive(ArchiveError::NotCreated { .. }));
+        handle.0.archive.status.send_modify(|status| status.is_missing = is_missing);
         if replace_error(handle, Some(error.to_string())).is_none() {
             tracing::warn!(%error, "archiving has stopped, so the log is not trimmed");
         }
@@ -194,7 +196,10 @@ async fn upload_backlog(
 fn record_progress(handle: &LogHandle, archived: Position) {
     let link = &handle.0.archive;
     handle.set_archived(archived);
-    link.status.send_modify(|status| status.archived = archived);
+    link.status.send_modify(|status| {
+        status.archived = archived;
+        status.is_missing = false;
+    });
     link.record_step();
     if replace_error(handle, None).is_some() {
         tracing::info!(%archived, "archiving has resumed");

@@ -95,7 +95,7 @@ impl Consensus {
     }
 
     /// Returns the proofs that the next entry must record: those that it gives, and those that a
-    /// forced recovery or a leader of an earlier release has given.
+    /// forced recovery or a leader of 0.1.x has given.
     pub fn list_unrecorded_proofs(&self) -> Vec<(ReplicaId, DiskProof)> {
         let Role::Leader(leader) = &self.role else { return Vec::new() };
         let select_proof = |trust, stated_proof, index, incarnation| match trust {
@@ -107,7 +107,7 @@ impl Consensus {
         let peer_proofs = leader.peers.iter().filter_map(|peer| {
             Some((
                 peer.id,
-                select_proof(peer.trust, peer.stated_proof?, peer.proof_index, peer.incarnation?),
+                select_proof(peer.trust, peer.stated_proof, peer.proof_index, peer.incarnation?),
             ))
         });
         let proofs = peer_proofs.chain([(self.id, own_proof)]);
@@ -189,7 +189,7 @@ impl Consensus {
         sender: ReplicaId,
         incarnation: u64,
         trust: DiskTrust,
-        proof: Option<DiskProof>,
+        proof: DiskProof,
         body: &Body,
     ) {
         let Role::Leader(leader) = &mut self.role else { return };

@@ -1,5 +1,5 @@
 //! The messages between replicas. The encoding is the postcard fields and then the entries or
-//! the proofs. Earlier releases neither send nor read the proofs.
+//! the proofs.
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -24,9 +24,9 @@ pub struct Message {
     pub(crate) term: u64,
     pub(crate) trust: DiskTrust,
     pub(crate) body: Body,
-    /// `None` with [`Body::Replicate`].
+    /// The default with [`Body::Replicate`], whose encoding has none.
     #[serde(skip)]
-    pub(crate) proofs: Option<MessageProofs>,
+    pub(crate) proofs: MessageProofs,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,7 +83,9 @@ impl Message {
             (bytes.into(), checksum)
         };
         let mut fields = crate::encode_postcard(self);
-        fields.extend(self.proofs.iter().flat_map(crate::encode_postcard));
+        if !matches!(self.body, Body::Replicate(_)) {
+            fields.extend(crate::encode_postcard(&self.proofs));
+        }
         let mut parts = vec![add_checksum(fields)];
         if let Body::Replicate(replicate) = &self.body {
             for entry in &replicate.entries {
@@ -125,8 +127,8 @@ impl Message {
                 previous = entry.end;
                 replicate.entries.push(entry);
             }
-        } else if !input.is_empty() {
-            message.proofs = Some(postcard::from_bytes(&input).map_err(convert_error)?);
+        } else {
+            message.proofs = postcard::from_bytes(&input).map_err(convert_error)?;
         }
         Ok(message)
     }

@@ -204,8 +204,7 @@ impl Consensus {
             return;
         }
         self.peer_incarnations.insert(sender, incarnation);
-        let MessageProofs { sender: sender_proof, receiver: own_proof } =
-            proofs.unwrap_or_default();
+        let MessageProofs { sender: sender_proof, receiver: own_proof } = proofs;
         let trust = self.assess_trust(sender, trust, sender_proof);
         self.check_replacement(own_proof);
         if term > self.vote.term {
@@ -230,8 +229,7 @@ impl Consensus {
             Body::Replicate(replicate) => self.handle_replicate(sender, replicate),
             Body::StartElection => self.start_election(false),
             Body::Acknowledge { .. } | Body::Reject { .. } => {
-                let proof = proofs.map(|proofs| proofs.sender);
-                self.handle_follower_reply(sender, incarnation, trust, proof, &body)
+                self.handle_follower_reply(sender, incarnation, trust, sender_proof, &body)
             }
         }
     }
@@ -345,10 +343,10 @@ impl Consensus {
             let VoteRecord { term, trust, proof, .. } =
                 if self.is_ballot_durable() { self.log.get_durable_vote() } else { self.vote };
             let (sender, incarnation) = (self.id, self.incarnation);
-            let proofs = (!matches!(body, Body::Replicate(_))).then(|| MessageProofs {
-                sender: proof,
-                receiver: self.log.get_latest_proof(receiver),
-            });
+            let proofs = match body {
+                Body::Replicate(_) => MessageProofs::default(),
+                _ => MessageProofs { sender: proof, receiver: self.log.get_latest_proof(receiver) },
+            };
             self.outbox
                 .push((receiver, Message { sender, incarnation, term, trust, body, proofs }));
         }

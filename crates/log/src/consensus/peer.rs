@@ -29,8 +29,8 @@ pub(super) struct Peer {
     /// The process that sent the last reply. The other fields describe that process only.
     pub incarnation: Option<u64>,
     pub trust: DiskTrust,
-    /// The proof of its disk. Earlier releases state none.
-    pub stated_proof: Option<DiskProof>,
+    /// The proof of its disk.
+    pub stated_proof: DiskProof,
     /// The end of its committed log, if the leader's log lacks that entry.
     pub conflicting_commit: Option<LogPoint>,
     /// The first index that was created after `incarnation` became known.
@@ -52,7 +52,7 @@ impl Peer {
             id,
             incarnation: None,
             trust: DiskTrust::Stale,
-            stated_proof: None,
+            stated_proof: DiskProof::default(),
             conflicting_commit: None,
             proof_index: 0,
             has_space: true,

@@ -17,7 +17,7 @@ use super::Consensus;
 use crate::storage::VoteRecord;
 
 /// Names the entry whose commit proves a disk. Later proofs are greater. The default is that of a
-/// disk which an earlier release has proven.
+/// disk which release 0.1.x has proven.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskProof {
     /// The entry's term.

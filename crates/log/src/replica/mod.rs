@@ -261,7 +261,6 @@ impl Replica {
     pub fn check_recovery_request(&self, last_term: Option<u64>) -> Result<(), ServiceError> {
         let own_term = self.get_log().get_end().term;
         match last_term.filter(|term| *term < own_term) {
-            // Its caller takes `Invalid` for an earlier release that lacks the method.
             Some(term) => Err(ServiceError::Fenced {
                 reason: format!("the log has continued in term {own_term}, after last_term {term}"),
             }),
@@ -371,13 +370,6 @@ impl Replica {
             return Err(ServiceError::unavailable("no shard map is known to be committed yet"));
         }
         Ok(map.clone())
-    }
-
-    /// Returns whether every replica can read a compact shard map.
-    pub fn allows_compact_map(&self) -> bool {
-        let mut ids = self.config.log_replicas.iter().map(|replica| replica.id);
-        self.get_log().get_state().get_shard_map().is_compact()
-            || ids.all(|id| id == self.consensus.id || self.peer_processes.is_upgraded(id))
     }
 
     /// Returns whether the replica has recently been at the end of the saved log.
@@ -495,13 +487,11 @@ impl Replica {
         }
         if leader_term.is_some() && self.service.is_none() {
             let (config, format) = (self.config.clone(), self.format.clone());
-            let allows_compact_map = self.allows_compact_map();
             let service = self.service.insert(LeaderService::new(
                 config,
                 format,
                 self.limits,
                 &self.offered_map,
-                allows_compact_map,
                 &mut self.consensus,
             ));
             service.record_moves(&self.gate.record.replicas);

@@ -110,7 +110,6 @@ pub(crate) struct LeaderService {
 fn propose_term_start(
     config: &ClusterConfig,
     offered_map: &ShardMap,
-    allows_compact_map: bool,
     proposer: &mut Proposer,
     consensus: &mut Consensus,
 ) -> u64 {
@@ -134,7 +133,7 @@ fn propose_term_start(
             proposer.propose_control(ControlCommand::Annotate(Annotation::StartedEmpty));
         }
         let map = if version == 1 { surgepage_placement::build_initial_map(config) } else { map };
-        let map = EncodedShardMap::new(&ShardMap { version, epoch, ..map }, allows_compact_map);
+        let map = EncodedShardMap::new(&ShardMap { version, epoch, ..map });
         proposer.propose_control(ControlCommand::SetShardMap(map));
     }
     epoch
@@ -146,12 +145,10 @@ impl LeaderService {
         format: Arc<dyn RecordFormat>,
         limits: Limits,
         offered_map: &ShardMap,
-        allows_compact_map: bool,
         consensus: &mut Consensus,
     ) -> Self {
         let (now, mut proposer) = (consensus.get_time(), Proposer::new(consensus));
-        let epoch =
-            propose_term_start(&config, offered_map, allows_compact_map, &mut proposer, consensus);
+        let epoch = propose_term_start(&config, offered_map, &mut proposer, consensus);
         let map = consensus.log.get_state().get_shard_map().get_summary();
         let applied = proposer.state.get_annotations().applied.max(config.start_position);
         let (log_end, bound) = (proposer.get_log_end(), config.max_apply_lag.as_u64());
@@ -235,7 +232,7 @@ impl LeaderService {
     ) -> Option<Reply> {
         if self.proposer.get_waiting_count() >= MAX_WAITING_REPLIES {
             let reason = format!("{MAX_WAITING_REPLIES} requests await a commit");
-            return Some(Err(ServiceError::Unavailable { reason }));
+            return Some(Err(ServiceError::unavailable(reason)));
         }
         if matches!(
             request,

@@ -1,4 +1,4 @@
-//! Computes the checksums of recent batches, which the snapshots of earlier releases lack.
+//! Computes the checksums of recent batches, which the snapshots of release 0.1.x lack.
 
 use std::collections::BTreeMap;
 

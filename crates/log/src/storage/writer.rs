@@ -198,7 +198,7 @@ impl SegmentWriter {
         trailer.extend(
             SyncRecord { segment_salt: self.mark.segment_salt, synced_index }.encode_record(),
         );
-        // A segment that an earlier release has filled must not grow, since the disk may be full.
+        // A segment that release 0.1.x has filled must not grow, since the disk may be full.
         if end <= self.storage.segment_bytes {
             trailer.truncate(self.storage.segment_bytes - end);
         }

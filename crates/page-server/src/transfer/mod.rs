@@ -45,7 +45,7 @@ pub(crate) enum TransferError {
     Archive(#[from] ArchiveError),
     #[error("the archived log has stayed at position {archived} for {timeout:?}")]
     ArchiveBehind { archived: Position, timeout: Duration },
-    #[error("the archive has shard {} only in a snapshot of an earlier release, which may lack pages", .0.0)]
+    #[error("the archive has shard {} only in a snapshot of release 0.1.x, which may lack pages", .0.0)]
     UnverifiedSnapshot(ShardId),
     #[error("the worker no longer needs the reconstruction")]
     Cancelled,

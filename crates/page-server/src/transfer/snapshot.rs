@@ -143,7 +143,7 @@ impl Snapshotter {
         }
     }
 
-    /// Writes the snapshots that an earlier release may have left incomplete. The first copy does so.
+    /// Writes the snapshots that release 0.1.x may have left incomplete. The first copy does so.
     async fn retake_unverified_snapshots(&mut self, map: &ShardMap) -> Result<(), TransferError> {
         let shards = (0..).map(ShardId).zip(&map.shards).filter(|(shard, copies)| {
             copies.serving.first() == Some(&self.worker.id) && !self.verified_shards.contains(shard)

@@ -56,6 +56,8 @@ pub struct ArchiveStatus {
     pub archived: Position,
     /// The error of the latest request to the archive, if it failed.
     pub error: Option<String>,
+    /// Whether that request found no archive.
+    pub is_missing: bool,
     /// The time until unarchived log fills the replica's disk, if that log is growing.
     pub seconds_until_log_full: Option<f64>,
     /// The replica has seen the log after this position being saved too recently for its upload to
@@ -68,6 +70,7 @@ impl ArchiveStatus {
     pub fn merge(self, other: Self) -> Self {
         let seconds = self.seconds_until_log_full.into_iter().chain(other.seconds_until_log_full);
         Self {
+            is_missing: self.is_missing || other.is_missing,
             overdue: self.overdue.max(other.overdue),
             archive_id: self.archive_id.or(other.archive_id),
             archived: self.archived.max(other.archived),

@@ -116,7 +116,7 @@ define_method!(GetLoggedShardMap, "get_logged_shard_map", Admin, Option<ShardMap
 pub struct GetShardMap {}
 define_method!(GetShardMap, "get_shard_map", Reader, ShardMap);
 
-/// [`GetShardMap`] from a caller that has a map. A version-1 replica ignores `base`.
+/// [`GetShardMap`] from a caller that has a map.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetShardMapUpdate {
     /// The caller's map.

@@ -86,7 +86,7 @@ pub struct ControlCall<Params = serde_json::Value> {
     pub method: String,
     /// The request.
     pub params: Params,
-    /// The version after which the request's subject must not have changed. Earlier releases ignore it.
+    /// The version after which the request's subject must not have changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub change_version: Option<ChangeVersion>,
 }

@@ -33,32 +33,24 @@ pub struct ReportProgress {
     pub scarce_resource: Option<Resource>,
     /// Whether it has reserves of memory and disk space, past its limits, for the page records
     /// that accompany a truncation.
-    #[serde(default)]
     pub has_truncation_reserve: bool,
-    /// The memory that it has for the log after `received`. A worker without shards, or of an
-    /// earlier release, states none.
+    /// The memory that it has for the log after `received`. A worker without shards states none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_headroom: Option<Box<MemoryHeadroom>>,
     /// The version of the shard map that the worker follows.
-    #[serde(default)]
     pub shard_map_version: u64,
     /// How many of its shards in that map it has yet to copy.
-    #[serde(default)]
     pub loading_shard_count: u32,
     /// Whether they wait for spare capacity.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_load_deferred: bool,
     /// The oldest position that all of its copied shards can answer for.
-    #[serde(default)]
     pub oldest_readable: Position,
     /// The end of the saved log, as far as the worker knows.
-    #[serde(default)]
     pub saved: Position,
     /// The epoch of the log to which its positions refer.
-    #[serde(default)]
     pub epoch: u64,
     /// Whether the worker holds records that are not part of the current log.
-    #[serde(default)]
     pub is_diverged: bool,
     /// The origin of `received`, if it is diverged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -66,14 +58,12 @@ pub struct ReportProgress {
     /// The sender's own address, if the shard map sends clients to another process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub superseded_address: Option<String>,
-    /// The condition of its disk. Release 0.1.0 states none.
-    #[serde(default)]
+    /// The condition of its disk.
     pub disk: Option<DiskCondition>,
-    /// The condition of its CPU. Earlier releases state none.
+    /// The condition of its CPU.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cpu: Option<Box<CpuCondition>>,
-    /// The mean round trip of its recent reports. Release 0.1.0 states none.
-    #[serde(default)]
+    /// The mean round trip of its recent reports.
     pub round_trip_micros: Option<u32>,
 }
 define_method!(ReportProgress, "report_progress", Node, ProgressReply);
@@ -132,20 +122,16 @@ pub struct ProgressReply {
     /// The size of the next append that pushback delays, or 0.
     pub next_append_bytes: u64,
     /// The live controls in force.
-    #[serde(default)]
     pub overrides: ActiveOverrides,
     /// The end of the last truncation that any leader has exempted from a shortage. A worker
     /// spends its reserve of disk space to reach it.
-    #[serde(default)]
     pub truncation_end: Position,
     /// The replicated horizon.
-    #[serde(default)]
     pub horizon: Position,
     /// The replicated version that every node has.
     #[serde(default)]
     pub cluster_version: ProtocolVersion,
     /// The epoch of the log to which the positions refer.
-    #[serde(default)]
     pub epoch: u64,
 }
 

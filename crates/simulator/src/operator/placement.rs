@@ -34,7 +34,7 @@ pub fn propose_next_map(replicas: &[ReplicaMachine], may_start_moves: bool, worl
             world.send_request(
                 Address::Operator,
                 index,
-                Request::ReplaceShardMap(EncodedShardMap::new(&map, true)),
+                Request::ReplaceShardMap(EncodedShardMap::new(&map)),
             );
         }
     }

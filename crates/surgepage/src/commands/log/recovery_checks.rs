@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use surgepage_archive::{Archive, ArchiveError};
-use surgepage_client::{Client, ClientError, ClusterConfig};
+use surgepage_client::{Client, ClusterConfig};
 use surgepage_config::PageServerConfig;
 use surgepage_format::{Position, compute_checksum};
 use surgepage_log::Limits;
@@ -18,7 +18,7 @@ use surgepage_protocol::control::page_server::{
 };
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::{ServerEntry, ShardMap};
-use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
+use surgepage_protocol::{NodeId, ServerId, WorkerId};
 use surgepage_transport::{Connection, Connector, Endpoint};
 use tokio::time::timeout;
 
@@ -27,9 +27,6 @@ use crate::transfer::build_reconstruct_options;
 
 /// A running replica reports a missing archive within this time.
 const ARCHIVE_REPORT_TIMEOUT: Duration = Duration::from_secs(12);
-
-/// The start of the message of [`ArchiveError::NotCreated`], which is all that a status has of it.
-const MISSING_ARCHIVE_TEXT: &str = "there is no archive at";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -67,16 +64,8 @@ pub async fn check_archive(
         let batches = batches.into_iter().filter(|batch| batch.get_end() > start);
         let checksum = compute_checksum(&Vec::from_iter(batches.map(|batch| batch.bytes)).concat());
         let request = ComputeLogChecksum { start, end };
-        let result = client.call_replica(survivor.id, &request).await;
-        if let Err(ClientError::Service(ServiceError::Invalid { reason })) = &result {
-            bail!(
-                "log replica {} cannot compare its log with the archive ({reason}); restart it \
-                 with this release's binary, and run the command again",
-                survivor.id
-            );
-        }
         ensure!(
-            result? == Some(checksum),
+            client.call_replica(survivor.id, &request).await? == Some(checksum),
             "the archive's log differs from the surviving log between {start} and {end}; use \
              `surgepage restore` instead"
         );
@@ -96,7 +85,7 @@ async fn confirm_missing_archive(
     while survivor.log_end > client.get_config().start_position {
         let status = client.call_replica(survivor.id, &GetReplicaStatus {}).await?;
         let Some(archive) = status.archive else { break };
-        if archive.error.as_ref().is_some_and(|error| error.contains(MISSING_ARCHIVE_TEXT)) {
+        if archive.is_missing {
             break;
         }
         let finding = archive.error.map_or("does".to_owned(), |error| format!("reports: {error}"));
@@ -167,10 +156,6 @@ async fn verify_surviving_log(client: &Client, survivor: &ReplicaStatus) -> anyh
         match client.call_replica(id, &VerifyEntries { after_index }).await {
             Ok(last_index) if last_index > after_index => after_index = last_index,
             Ok(_) => return Ok(()),
-            Err(ClientError::Service(ServiceError::Invalid { reason })) => bail!(
-                "log replica {id} cannot verify its log ({reason}); restart it with this \
-                 release's binary, and run the command again"
-            ),
             Err(error) => bail!(
                 "log replica {id} cannot read its log after entry {after_index} ({error}); keep \
                  the page servers' files, which may be the last copies, and put back a lost log disk"

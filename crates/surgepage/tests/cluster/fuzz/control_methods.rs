@@ -79,6 +79,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             "applied": 1, "shard_map_version": 1, "loading_shard_count": 0, "oldest_readable": 0,
             "limits": [{"resource": "memory", "position_limit": 1 << 30, "window_bytes": 1 << 20}],
             "saved": 1, "epoch": epoch, "scarce_resource": "memory", "is_diverged": false,
+            "has_truncation_reserve": false,
         }),
         "change_overrides" => {
             let settings = [json!({"max_apply_lag": 1 << 30}), json!({"max_replay_share": 0.5})];
