@@ -7,17 +7,10 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 
 | Bug | Cause | What a fix needs |
 |---|---|---|
-| An unfenced old replica | Neither the claim nor the archive reaches it. | A lease from the archive, which would make every archive outage stop writes. |
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
-| A copy of the only replica | See ../bugs/log/bug-only-replica-replaced-while-it-runs.md. | A third party that can fence it. |
 | A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
-| A clone in a claim | See ../bugs/log/bug-claim-drops-log-of-stopped-replicas.md. | A machine identity that a clone lacks, or `--accept-loss-after` for all stopped replicas. |
-| A former directory in a claim | See ../bugs/log/bug-claim-trusts-outdated-directory.md. | `--accept-loss-after` for all stopped replicas, which breaks every documented move. |
 | Slow subscribers | See ../bugs/log/bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
 | A new archive's lost start | See ../bugs/log/bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
-| A paused only replica and restarted page servers | See ../bugs/log/bug-t13log-restarted-servers-accept-move-of-paused-replica.md. | No fix was attempted. |
-| A replica that is down during a claim | See ../bugs/client/bug-t13log-replica-down-during-claim-misleads-clients.md. | No fix was attempted. |
-| A claim by a trimmed log | See ../bugs/log/bug-t13log-claim-skips-trimmed-log.md. | No fix was attempted. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A position with very many entries | The store indexes a position in one step. | A step that can pause inside a position. |
@@ -47,8 +40,6 @@ Most come from reading the fixes, and none has an expected-failure test.
 - Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
 - `log force-recover` needs an upgraded survivor.
 - A repair starts only after one leader has seen a server's silence for all of `rereplication_timeout`, so more frequent elections postpone it.
-- A replica that is both refused and relocated loses its refusal at a new archive URL, and serves at its former addresses while that URL is unreachable (3 of 3 runs).
-- A server that is added within 50 ms of the first election after a move of all replicas leaves them without a shard map until they restart.
 - A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
 - Nodes of earlier releases state no fixed settings, so theirs are not compared.
 - Nothing stops the old process of a replaced log replica if any replica runs an earlier release. A replaced page server process of 0.1.0 states no incarnation. Clients of earlier releases keep their bugs.
@@ -66,22 +57,17 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Log and clients
 
-Apart from those about moves and copies, these describe delays, refusals or false warnings, and none a lost record or a wrong answer.
+These describe delays, refusals or false warnings, and none a lost record or a wrong answer.
 
-- A copy whose `cluster.toml` names the original's page servers cannot be told from a move.
-- After an abandoned move that followed a replacement, a page server that restarts can learn the abandoned addresses from one that still runs.
 - On a link below about 2.6 MB/s, the batches before a truncation may be refused before it arrives, on every attempt.
 - The 256 KiB that pass once a disk's reserve is gone are renewed by each new leader.
-- After a forced recovery, a lagging replica may store a conflict with the archive, which an archive outage then prolongs.
 - 4,096 sessions add about 3 MB to the log's snapshot, which was not tried on a full log.
 - Seen: under a write cap, a small writer waited 51 s behind four large ones.
 - A leader that misses the 0.4 s of its writers' partition reports stays, and they append through a follower until the partition ends.
 - Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.
 - Three fixed timeouts span several round trips: a page server's connection to a replica (1 s), `status` (2 s), and a handshake (5 s).
 - Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
-- After earlier moves, a replica that stays and keeps its old `cluster.toml` during a claim made a new client fail until it restarted. Seen once; def0f19 served.
 - Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
-- If every replica was emptied in turn and no peer could give it a membership, a restart of all in an outage of the archive may serve nothing.
 - Seen: `status` warns `server_behind` for a drained server without shards.
 
 ### Page servers
@@ -90,7 +76,6 @@ Apart from those about moves and copies, these describe delays, refusals or fals
 
 ### Archive
 
-- A stopped old leader's unsaved entries may make a lossless claim need `--accept-loss-after`.
 - An export fails for a foreign segment that only a later segment covers.
 
 ### PostgreSQL

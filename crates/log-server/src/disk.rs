@@ -17,17 +17,19 @@ use surgepage_format::compute_checksum;
 use surgepage_log::storage::{
     BLOCK_BYTES, LogDisk, LogFile, MediaError, RECORD_BYTES, is_media_error,
 };
+use surgepage_protocol::control::archive::MIRROR_DIRECTORY;
 use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
-use crate::archive::measure_objects;
 
 /// The version in `identity.toml`. Releases before 0.3.0 take an entry that they cannot decode for
 /// a torn write, and ignore `cluster_version`, so they must refuse the directory.
 const DIRECTORY_VERSION: u32 = 3;
 
 const SEGMENT_SUFFIX: &str = ".segment";
+
+pub(crate) const METADATA_DIRECTORY: &str = "metadata";
 
 static ZERO_BLOCK: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
@@ -38,6 +40,14 @@ thread_local! {
 /// Returns the path of a replica's high-water mark, which a reboot removes.
 pub fn get_mark_path(config: &ClusterConfig, id: ReplicaId) -> PathBuf {
     format!("/dev/shm/surgepage-{}-{id}.mark", config.cluster_id).into()
+}
+
+/// Returns the size of all copied objects in the replica's `directory`.
+pub(crate) fn measure_objects(directory: &Path) -> u64 {
+    let listings =
+        [MIRROR_DIRECTORY, METADATA_DIRECTORY].map(|name| directory.join(name).read_dir());
+    let entries = listings.into_iter().flatten().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
 /// A log replica's locked data directory.

@@ -48,6 +48,18 @@ heard of its move.
 - An only replica whose machine has died needs a forced recovery to use its disk elsewhere.
 - A copy of the directories is no longer a second cluster. `restore` makes one.
 
+## Evidence
+
+- The servers, the clients and the commands lost 2,525 lines and gained 1,735. Other tests lost 1,350, and the simulator gained 1,600.
+- `simulate --moves --seeds 10000` passes in 215 CPU seconds of a debug build. It had 16,048 single moves, 3,923 copies, 12,742 forced
+  recoveries, 3,954 lost archives, and 3,119 false statements. In 885 of those, the old replicas uploaded first and kept the archive.
+  In 334 recoveries, a late segment preceded the change of the owner, and the new epoch refused.
+- It catches both planted bugs: `ServeAtAnyAddress` acknowledges one position twice, and `ServeBeforeOwnerChange` serves without owning.
+- The seeds found one bug in the first version. Any input could apply the only replica's own move, and end its leadership before the
+  reply to that move was taken. Committed moves are now applied in `poll_output`, after the replies.
+- A wrong guess in the checker: that a recovery loses only what follows the survivor's end. A deposed leader survives with unsaved entries
+  at positions that the lost disks had filled otherwise, so the loss starts at its commit.
+
 ## The first step
 
 Before the redesign, the four losses were closed by refusals: a claim always needed `--accept-loss-after` and

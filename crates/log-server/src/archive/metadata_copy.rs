@@ -18,9 +18,10 @@ use surgepage_protocol::control::problem::Warning;
 use surgepage_protocol::frame::MAX_BODY_BYTES;
 use tokio::time::sleep;
 
-use super::object_directory::{METADATA_DIRECTORY, ObjectDirectory, compute_free_bytes};
+use super::object_directory::{ObjectDirectory, compute_free_bytes};
 use crate::LogHandle;
 use crate::archive_link::MetadataCopyStatus;
+use crate::disk::METADATA_DIRECTORY;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How often an unchanged copy is checked for missing files, and a failed one is repeated.

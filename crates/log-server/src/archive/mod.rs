@@ -19,7 +19,6 @@ use surgepage_protocol::control::problem::{Impact, Problem};
 use tokio::time::sleep;
 
 pub(crate) use self::metadata_copy::{find_metadata_warning, read_metadata_object};
-pub(crate) use self::object_directory::measure_objects;
 use crate::LogHandle;
 
 /// How many one-second samples give the growth rate of the unarchived log.

@@ -4,29 +4,19 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use surgepage_config::MIN_LOG_SIZE;
 use surgepage_disk::sync_directory;
 use surgepage_format::compute_checksum;
 use surgepage_log::Limits;
-use surgepage_protocol::control::archive::MIRROR_DIRECTORY;
 
-use crate::disk::FileDisk;
+use crate::disk::{FileDisk, measure_objects};
 
-pub(super) const METADATA_DIRECTORY: &str = "metadata";
 const TEMPORARY_FILE_NAME: &str = ".incomplete";
 /// Replaces `/` in a file's name. No object's name contains it.
 const SEPARATOR: &str = "+";
-
-/// Returns the size of all copied objects in the replica's `directory`.
-pub(crate) fn measure_objects(directory: &Path) -> u64 {
-    let listings =
-        [MIRROR_DIRECTORY, METADATA_DIRECTORY].map(|name| directory.join(name).read_dir());
-    let entries = listings.into_iter().flatten().flatten().flatten();
-    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
-}
 
 /// Returns how many more bytes of objects fit on `disk`. They may take half of the log's space above
 /// its minimum size.

@@ -37,6 +37,8 @@ pub struct Host {
     /// It reaches the hosts with the same number. The operator is in partition 0.
     pub partition: u64,
     pub reaches_archive: bool,
+    /// Whether its address still resolves to it.
+    pub has_address: bool,
     /// How many appends it has acknowledged.
     pub append_count: u64,
 }
@@ -67,6 +69,7 @@ impl Host {
             process: None,
             partition: 0,
             reaches_archive: true,
+            has_address: true,
             append_count: 0,
         }
     }

@@ -162,6 +162,7 @@ impl Site {
         self.hosts.iter().position(|host| {
             (host.partition, host.id) == (partition, id)
                 && host.process.is_some()
+                && host.has_address
                 && host.get_address() == address
         })
     }

@@ -72,7 +72,7 @@ impl Site {
         self.hosts.iter_mut().for_each(|host| host.reaches_archive = is_reachable);
     }
 
-    /// Returns whether a process at `entry` answers the operator, and takes part in a log.
+    /// Returns whether a process at `entry` answers the operator.
     fn is_answering(&self, entry: &MovedReplica) -> bool {
         self.find_host(0, entry.id, &entry.address).is_some()
     }

@@ -164,6 +164,48 @@ fn replica_returns_to_its_former_address_and_directory() {
 }
 
 #[test]
+fn former_directory_with_its_mark_elects_no_lagging_replica() {
+    run_scenario(3, true, |site| {
+        let first_config = site.config.clone();
+        site.move_replica(2, None, false);
+        site.wait_until_healthy();
+        let spare_host = site.members[2];
+        site.stop_process(1);
+        site.wait_for_append(&[0, spare_host]);
+        site.stop_process(spare_host);
+        site.run_for(REFUSAL_DURATION);
+        assert_eq!(site.replace_replica(&first_config, 2), Err(CommandError::NoQuorum));
+        site.stop_process(0);
+        site.restart_hosts(&[1, 2]);
+        let append_count = site.count_appends(&[1, 2]);
+        site.assert_not_serving(&[2], MISPLACED);
+        assert_eq!(site.count_appends(&[1, 2]), append_count);
+        site.restart_hosts(&[0, spare_host]);
+    });
+}
+
+#[test]
+fn process_whose_name_has_moved_is_ignored_and_named() {
+    run_scenario(3, false, |site| {
+        site.hosts[2].has_address = false;
+        site.members[2] = site.add_host(&site.config.clone(), 2, None);
+        site.start_process(site.members[2]);
+        site.wait_until_healthy();
+        site.run_until("a peer names the old process", |site| {
+            let problems = site.get_replica(0).unwrap().get_status().problems;
+            problems.iter().any(|problem| problem.kind == "duplicate_log_replica")
+        });
+        let stopped_hosts = [1, site.members[2]];
+        site.stop_hosts(&stopped_hosts);
+        site.run_for(Duration::from_secs(1));
+        let append_count = site.count_appends(&[0, 2]);
+        site.run_for(REFUSAL_DURATION);
+        assert_eq!(site.count_appends(&[0, 2]), append_count);
+        site.restart_hosts(&stopped_hosts);
+    });
+}
+
+#[test]
 fn moved_directory_is_stale_until_it_has_caught_up() {
     run_scenario(3, true, |site| {
         let config = site.edit_addresses([2]);
