@@ -1,7 +1,7 @@
 //! The handle of an archive, its identity, and small named objects.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -38,6 +38,8 @@ pub(crate) struct Identity {
     pub first_archived: Option<Position>,
     /// A random id in every other object. Format version 1 has none.
     pub archive_id: Option<Uuid>,
+    /// A time by which the log had reached its first archived position. Up to 0.2.0, there is none.
+    pub creation_time: Option<SystemTime>,
     /// Whether every writer has indexed its named objects. Archives before 0.3.0 do not say.
     #[serde(default)]
     pub indexes_objects: bool,
@@ -178,6 +180,7 @@ impl Archive {
             import_source: None,
             first_archived: None,
             archive_id: Some(Uuid::new_v4()),
+            creation_time: Some(SystemTime::now()),
             indexes_objects: true,
         };
         let backend = Backend::open(config.clone(), may_create).await?;
@@ -209,6 +212,7 @@ impl Archive {
         self.identity.archive_id = stored.archive_id;
         self.identity.import_source.clone_from(&stored.import_source);
         self.identity.first_archived = stored.first_archived;
+        self.identity.creation_time = stored.creation_time;
         self.identity.indexes_objects = stored.indexes_objects;
         if stored != self.identity {
             return Err(ArchiveError::Invalid(format!(

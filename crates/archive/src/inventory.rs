@@ -129,17 +129,22 @@ impl Archive {
         if position.is_none() {
             // The log had reached its start by the time that the start was recorded.
             let log_start = self.read_log_start().await?;
-            let object = match self.backend.find_metadata(&LOG_START_PATH.into()).await? {
-                None => self.backend.find_metadata(&IDENTITY_PATH.into()).await?,
-                object => object,
+            let start_time = match self.find_write_time(LOG_START_PATH).await? {
+                None if self.identity.creation_time.is_some() => self.identity.creation_time,
+                None => self.find_write_time(IDENTITY_PATH).await?,
+                start_time => start_time,
             };
-            let is_recorded = object.is_some_and(|object| get_latest_write_time(&object) <= time);
+            let is_recorded = start_time.is_some_and(|start_time| start_time <= time);
             position = is_recorded.then_some(log_start);
         }
         if let Some(position) = position {
             self.check_upload_delays(position).await?;
         }
         Ok(position)
+    }
+
+    async fn find_write_time(&self, path: &str) -> Result<Option<SystemTime>, ArchiveError> {
+        Ok(self.backend.find_metadata(&path.into()).await?.as_ref().map(get_latest_write_time))
     }
 
     /// Returns the last end of a segment whose time is at or before `time`. It searches either the

@@ -160,3 +160,13 @@ async fn copied_archive_keeps_the_times_of_its_segments() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn copied_archive_keeps_the_time_of_its_start() -> Result<()> {
+    let (fixture, time) = (Fixture::create().await?, SystemTime::now());
+    File::open(&fixture.list_files("")[0])?.set_modified(time + Duration::from_hours(1))?;
+    let archive = Archive::open(&fixture.config).await?;
+    assert_eq!(archive.find_position_at(time).await?, Some(fixture.get_position(0)));
+    assert_eq!(archive.find_position_at(time - Duration::from_hours(1)).await?, None);
+    Ok(())
+}
