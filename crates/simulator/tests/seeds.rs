@@ -16,6 +16,9 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "handover: partition from writers",
         "handover: partition from page servers",
         "handover: slow link",
+        "hidden object of lost log",
+        "hidden object of replaced log",
+        "hidden object without an origin",
         "lease",
         "lease checked past the history",
         "pushback",
@@ -87,6 +90,7 @@ fn planted_bugs_are_detected() {
         PlantedBug::NeverHedge,
         PlantedBug::ReuseItemIndexes,
         PlantedBug::ForgetLostReplies,
+        PlantedBug::IgnoreOriginTerm,
     ] {
         // These seeds pass without a planted bug, as the test above shows.
         // Replicas move only in the last hundred.

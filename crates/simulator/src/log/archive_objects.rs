@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_log::Replica;
-use surgepage_log::entry::Entry;
+use surgepage_log::entry::{Entry, LogPoint};
 use surgepage_protocol::lineage::{ArchiveLineage, Lineage, Origin};
 
 use crate::log::checker::LogChecker;
@@ -33,14 +33,16 @@ pub struct ArchiveObjects {
     /// Until then, writers name no origin, as those of release 0.2.0.
     upgrade_time: Duration,
     objects: Vec<Object>,
+    /// The last saved entry that an earlier step has seen.
+    last_seen: LogPoint,
 }
 
 impl ArchiveObjects {
     pub fn new(seed: u64, start_position: Position) -> Self {
         let mut random = fastrand::Rng::with_seed(!seed);
         let upgrade_time = Duration::from_secs([0, 0, 5, 1000][random.usize(..4)]);
-        let (owner, objects) = Default::default();
-        Self { random, owner, archived: start_position, upgrade_time, objects }
+        let (owner, objects, last_seen) = Default::default();
+        Self { random, owner, archived: start_position, upgrade_time, objects, last_seen }
     }
 
     pub fn run_step(
@@ -65,6 +67,16 @@ impl ArchiveObjects {
         let is_owner = Some(self.owner.get_epoch()) == log.epoch;
         if is_owner {
             self.archived = log.archived;
+        }
+        // A term's first records are the likeliest to have replaced a survivor's unsaved entries.
+        let new_indexes = self.last_seen.index + 1..=replica.get_log().get_commit().index;
+        for entry in new_indexes.filter_map(|index| log.find_entry(index)) {
+            let end = entry.end.position;
+            if entry.start < end
+                && std::mem::replace(&mut self.last_seen, entry.end).term != entry.end.term
+            {
+                self.start_write(end, Some(get_lineage(replica).name_origin(end)), log, world);
+            }
         }
         for replica in replicas {
             let (lineage, end) = (get_lineage(replica), replica.get_log().get_commit().position);

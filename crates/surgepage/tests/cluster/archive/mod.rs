@@ -1,6 +1,7 @@
 //! Trimming behind the archive, rebuilding from it, outages, and import, export and restore.
 
 mod commands;
+mod late_segments;
 mod outages;
 mod ownership;
 mod unverified_snapshots;
