@@ -102,7 +102,11 @@ Neither is built. They need no further change of names or of the owner:
 ## Checks
 
 The simulator's replicas and page servers write objects that arrive up to 5 s late (crates/simulator/src/log/archive_objects.rs). An object must count exactly if the log still has the entry at
-its last position. The planted bug `IgnoreOriginTerm` is the first option above, and seed 147 detects it.
+its last position. The planted bug `IgnoreOriginTerm` is the first option above. Objects at each replica's saved position caught it at seed 147,
+and after other changes in none of 300, since a survivor has only a few unsaved entries. With an object at each term's first records, seed 3 does.
+
+The filter passed 400 of those seeds, and 10,000 seeds of `--moves`, which hid 2,126 late segments. In 334 more cases a segment arrived before the owner changed, and the new epoch was refused.
+A run of 10,000 cluster seeds stopped at seed 410, where a worker with damaged pages never catches up; that seed has one replica and no forced recovery.
 
 Without owner checks, twelve uploads of 50 ms plus 140 ms of transfer give 530 MB/s by arithmetic, against 296 before. Twenty give 880, which a test checks on a simulated clock. No real store was measured.
 
