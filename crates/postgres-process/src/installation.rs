@@ -2,7 +2,6 @@
 
 use std::env;
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -81,19 +80,17 @@ impl Installation {
         })
     }
 
-    /// Like [`Self::find_or_install`], but on failure reports that the test is skipped and returns
-    /// `None`.
+    /// Like [`Self::find_or_install`], but returns `None` if there is neither PostgreSQL nor
+    /// micromamba.
     ///
     /// # Panics
-    /// On failure if the environment has `CI=true`.
+    /// On any other failure, and on every failure if the environment has `CI=true`.
     pub fn find_for_test() -> Option<Self> {
         Self::find_or_install()
             .inspect_err(|error| {
-                assert!(env::var("CI").as_deref() != Ok("true"), "CI=true, but {error}");
-                // The test harness captures `eprintln!`, but not the stream itself.
-                let thread = std::thread::current();
-                let test_name = thread.name().unwrap_or("test");
-                let _ = writeln!(std::io::stderr(), "SKIPPED {test_name}: {error}");
+                let has_micromamba = Command::new("micromamba").arg("--version").output().is_ok();
+                assert!(!has_micromamba && env::var("CI").as_deref() != Ok("true"), "{error}");
+                eprintln!("skipped: {error}");
             })
             .ok()
     }

@@ -1,12 +1,10 @@
 //! A cluster with a PostgreSQL database, and SQL sessions on its nodes.
-//!
-//! All tests share one process, and fork it for every node and every `psql`. A fork blocks the
-//! allocations and page faults of all threads, for a time that grows with the resident memory and
-//! the thread count, and then proxies and clients miss their timeouts. So each runtime has two
-//! threads, and imports run in a child process.
 
-use std::path::Path;
+use std::fs::{self, File};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -31,12 +29,28 @@ pub struct TestDatabase {
 impl TestDatabase {
     /// Creates an empty database, or returns `None` if PostgreSQL is not available.
     pub fn create(edit_config: impl FnOnce(&mut ClusterConfig)) -> Result<Option<Self>> {
+        static IS_TEMPLATE_USED: AtomicBool = AtomicBool::new(false);
         let Some(installation) = Installation::find_for_test() else { return Ok(None) };
-        Self::import(&TemporaryServer::create(&installation, &[])?, edit_config).map(Some)
+        // Each database of a test has its own system identifier.
+        if IS_TEMPLATE_USED.swap(true, Ordering::Relaxed) {
+            return Self::import(&TemporaryServer::create(&installation, &[])?, edit_config)
+                .map(Some);
+        }
+        Self::import_directory(&prepare_template(&installation)?, installation, edit_config)
+            .map(Some)
     }
 
     pub fn import(
         backup: &TemporaryServer,
+        edit_config: impl FnOnce(&mut ClusterConfig),
+    ) -> Result<Self> {
+        let installation = backup.endpoint.installation.clone();
+        Self::import_directory(&backup.data_directory, installation, edit_config)
+    }
+
+    fn import_directory(
+        data_directory: &Path,
+        installation: Installation,
         edit_config: impl FnOnce(&mut ClusterConfig),
     ) -> Result<Self> {
         let (binary, directory) = (Path::new(BINARY), TempDir::new()?);
@@ -47,16 +61,33 @@ impl TestDatabase {
                 edit_config(config);
             })?;
         let mut command = Command::new(binary);
-        command.args(["postgres", "import"]).arg(&backup.data_directory);
+        command.args(["postgres", "import"]).arg(data_directory);
         run_command(command.arg("--cluster").arg(cluster.get_config_path()))?;
         let imported_config = ClusterConfig::load(&cluster.get_config_path())?;
         cluster.update_config(|config| *config = imported_config)?;
-        let installation = backup.endpoint.installation.clone();
         let mut database = runtime.block_on(LocalDatabase::start(binary, cluster, installation))?;
         // Hits and evictions both occur, and most reads still reach the page servers.
         database.page_cache_size = Some("1MiB");
         Ok(Self { database, runtime, _directory: directory })
     }
+}
+
+/// Returns a new database's data directory, which all tests share and none may change.
+fn prepare_template(installation: &Installation) -> Result<PathBuf> {
+    let server_path = installation.bin_directory.join("postgres");
+    let key = BuildHasherDefault::<DefaultHasher>::new()
+        .hash_one((&server_path, server_path.metadata()?.modified()?));
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("initdb-{key:x}"));
+    let lock_file = File::create(path.with_extension("lock"))?;
+    lock_file.lock()?;
+    if !path.exists() {
+        let server = TemporaryServer::create(installation, &[])?;
+        let staging_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let copy_path = staging_directory.path().join("data");
+        run_command(Command::new("cp").arg("-a").args([&server.data_directory, &copy_path]))?;
+        fs::rename(copy_path, &path)?;
+    }
+    Ok(path)
 }
 
 impl std::ops::Deref for TestDatabase {
