@@ -222,6 +222,12 @@ fn concurrent_transactions_give_the_results_of_a_stock_server() -> Result<()> {
         }
         threads.into_iter().try_for_each(|thread| thread.join().unwrap())
     })?;
+    // `LOCK_ROWS` may have timed out in every round. Now no other session holds a lock.
+    maintenance.run_sql("begin; select from t where id % 7 = 0 for key share")?;
+    let mut sessions = SessionPair::connect(&primary.endpoint, &stock.endpoint)?;
+    sessions.compare_results("update t set amount = amount + 1 where id % 7 = 0")?;
+    maintenance.run_sql("commit")?;
+    maintenance.check_rows("select count(*) > 1 from pg_get_multixact_members('1')", "t")?;
 
     let compare_table = |node: &Endpoint, table| {
         let mut sessions = SessionPair::connect(node, &stock.endpoint)?;

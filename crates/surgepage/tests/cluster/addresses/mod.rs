@@ -53,18 +53,3 @@ impl TestCluster {
         self.update_config(edit_config).unwrap();
     }
 }
-
-/// Returns true once the calling test has passed in a process of its own, and false in that process.
-/// The other tests' forks stall every thread of this one, and so all of a test's proxies at once.
-fn run_test_in_child_process() -> bool {
-    const CHILD_VARIABLE: &str = "SURGEPAGE_TEST_CHILD";
-    if std::env::var_os(CHILD_VARIABLE).is_some() {
-        return false;
-    }
-    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    command.args(["--exact", std::thread::current().name().unwrap()]);
-    let output = command.env(CHILD_VARIABLE, "1").output().unwrap();
-    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(output.status.success() && text.contains(" 1 passed"), "{text}");
-    true
-}

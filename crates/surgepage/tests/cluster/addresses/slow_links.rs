@@ -8,7 +8,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use super::run_test_in_child_process;
 use crate::harness::TIMEOUT;
 use crate::log_service::{LogCluster, generate_batch};
 
@@ -35,9 +34,6 @@ async fn forward_slowly(mut socket: TcpStream, target: String) -> io::Result<()>
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batch_that_takes_seconds_to_replicate_is_saved() {
-    if run_test_in_child_process() {
-        return;
-    }
     let mut cluster = LogCluster::create(3, |_| {});
     let direct_client = cluster.connect();
     for node in cluster.list_replicas().into_iter().map(NodeId::LogReplica) {

@@ -1,9 +1,9 @@
 //! A writer whose own link to every replica is slow.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use surgepage_client::Client;
 use surgepage_protocol::control::ControlRequest;
@@ -13,11 +13,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use super::run_test_in_child_process;
 use crate::harness::{TIMEOUT, wait_until};
 use crate::log_service::{LogCluster, generate_batch};
 
 const CHUNK_BYTES: usize = 64 << 10;
+
+/// A writer checks its upload every 100 ms, and trusts the result for 150 ms.
+const MAX_CHUNK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns how long the link delays a chunk from the client.
 type DelayFunction = Arc<dyn Fn(&[u8]) -> Duration + Send + Sync>;
@@ -77,9 +79,6 @@ async fn assert_batch_is_saved(batch: Vec<u8>, get_delay: fn(&[u8]) -> Duration)
 
 #[tokio::test]
 async fn batch_is_saved_although_every_request_waits_in_a_queue() {
-    if run_test_in_child_process() {
-        return;
-    }
     assert_batch_is_saved(generate_batch(1), |_| Duration::from_secs(1)).await;
 }
 
@@ -97,9 +96,6 @@ fn get_lossy_delay(chunk: &[u8]) -> Duration {
 
 #[tokio::test]
 async fn upload_that_advances_outlasts_route_changes() {
-    if run_test_in_child_process() {
-        return;
-    }
     assert_batch_is_saved(generate_batch(1000), get_lossy_delay).await;
 }
 
@@ -107,21 +103,30 @@ async fn upload_that_advances_outlasts_route_changes() {
 async fn leader_that_receives_an_upload_is_not_reported() {
     static SENT_BYTES: AtomicUsize = AtomicUsize::new(0);
     static HAS_REPORT: AtomicBool = AtomicBool::new(false);
-    if run_test_in_child_process() {
-        return;
-    }
+    static HAS_STALLED: AtomicBool = AtomicBool::new(false);
+    static LAST_CHUNK_TIME: Mutex<Option<Instant>> = Mutex::new(None);
     let get_delay = |chunk: &[u8]| {
         let is_uploading = SENT_BYTES.fetch_add(chunk.len(), Relaxed) < 4_000_000;
         if is_uploading && has_request(chunk, ReportWriterPartition::METHOD) {
             HAS_REPORT.store(true, Relaxed);
+        }
+        if is_uploading && chunk.len() >= 1000 {
+            let previous_time = LAST_CHUNK_TIME.lock().unwrap().replace(Instant::now());
+            if previous_time.is_some_and(|time| time.elapsed() > MAX_CHUNK_INTERVAL) {
+                HAS_STALLED.store(true, Relaxed);
+            }
         }
         get_lossy_delay(chunk)
     };
     // A proxy that is short of CPU stalls the upload, which justifies a report.
     wait_until("an upload causes no report", async || {
         SENT_BYTES.store(0, Relaxed);
+        *LAST_CHUNK_TIME.lock().unwrap() = None;
         assert_batch_is_saved(generate_batch(600), get_delay).await;
-        (!HAS_REPORT.swap(false, Relaxed)).then_some(())
+        let has_report = HAS_REPORT.swap(false, Relaxed);
+        let has_stalled = HAS_STALLED.swap(false, Relaxed);
+        assert!(has_stalled || !has_report, "the leader was reported during a steady upload");
+        (!has_report).then_some(())
     })
     .await;
 }

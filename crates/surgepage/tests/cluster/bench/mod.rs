@@ -207,7 +207,17 @@ fn read_back_waits_for_the_rebuild_of_a_destroyed_only_copy() {
     let sum_counts =
         |key: &str| phases.iter().map(|phase| phase[key].as_u64().unwrap()).sum::<u64>();
     let answered_count = sum_counts("reads") - sum_counts("read_failures");
-    assert!(answered_count > 0, "{}", report["read_errors"]);
+    // Only these failures depend on the machine's speed.
+    let late_count: u64 = (report["read_errors"].as_object().unwrap().iter())
+        .filter(|(message, _)| message.contains("timeout") || message.contains("not yet received"))
+        .map(|(_, count)| count.as_u64().unwrap())
+        .sum();
+    // The load sends 14% of its reads after the fault, and half of those to the destroyed server.
+    assert!(
+        answered_count > 0 && 5 * (answered_count + late_count) >= 4 * sum_counts("reads"),
+        "{answered_count} answered reads, and {}",
+        report["read_errors"]
+    );
     let checked_count = report["reads_checked"].as_u64().unwrap();
     assert!(checked_count >= 6000 + answered_count, "{checked_count} of 6000 + {answered_count}");
 }

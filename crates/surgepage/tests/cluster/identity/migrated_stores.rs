@@ -282,11 +282,8 @@ async fn page_that_is_damaged_on_the_peer_leaves_a_migrated_store_unconfirmed() 
 
 #[tokio::test]
 async fn server_is_not_ready_until_its_migrated_store_is_confirmed() {
-    // The comparison takes several round trips for each shard.
-    let mut cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
-        (config.no_archive, config.shard_count) = (true, 16)
-    })
-    .await;
+    let mut cluster =
+        TestCluster::start_with(ClusterLayout::default(), |config| config.no_archive = true).await;
     append_text(&cluster.connect(), b"own").await;
     for node in SERVERS {
         cluster.stop(node).await.unwrap();

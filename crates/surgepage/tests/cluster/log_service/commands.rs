@@ -160,8 +160,7 @@ async fn forced_recovery_needs_only_the_page_servers_of_the_shard_map() {
 
 #[tokio::test]
 async fn forced_recovery_does_not_wait_for_the_comparison_of_a_migrated_store() {
-    // The comparison takes several round trips for each shard.
-    let cluster = LogCluster::start_with(3, |config| config.shard_count = 16).await;
+    let cluster = LogCluster::start().await;
     cluster.start_and_wait().await;
     let (writer, page_id) = (cluster.client.open_writer().await.unwrap(), PageId::new(1, 1));
     let batch = append_batch(&writer, encode_write(page_id, 0, b"first")).await;

@@ -123,18 +123,12 @@ impl Scenario {
     /// Appends until only the page servers have the current records.
     async fn append_until_log_is_trimmed(&mut self) {
         let end = self.history.end;
-        let mut append_and_check = async || {
-            tokio::time::timeout(TIMEOUT, self.append_records(4 << 20)).await.unwrap();
+        wait_until("the log is trimmed", async || {
+            self.append_records(4 << 20).await;
             let status = self.client.call_leader(&GetReplicaStatus {}).await.unwrap();
             (status.trimmed > end).then_some(())
-        };
-        // A trim needs about 48 MiB of later log, and the time for that depends on the machine.
-        for _ in 0..12 {
-            if append_and_check().await.is_some() {
-                return;
-            }
-        }
-        wait_until("the log is trimmed", append_and_check).await;
+        })
+        .await;
     }
 
     async fn inject_fault(&self, fault: InjectedFault, duration: Duration) {
