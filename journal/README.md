@@ -104,6 +104,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Sizing](design/operations/sizing.md)
 - [Where roles are checked, and what TLS costs](design/operations/transport-security.md)
 - [What the simulator covers](design/operations/simulator-coverage.md)
+- [A process for each test](design/operations/test-runner.md)
 
 ## Measurements
 

@@ -28,7 +28,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A snapshot from before a new archive's log blocked its range](archive/bug-core-snapshot-before-new-archive.md)
 - [A cluster with a custom record format could not be restored or exported](archive/bug-custom-format-has-no-restore.md)
 - [A delayed write moved `log-start` back](archive/bug-delayed-log-start-put.md)
-- [Archives of earlier releases can be incomplete without a trace](archive/bug-earlier-archives-cannot-be-verified.md)
+- [Archives of 0.1.0 and 0.1.1 could be incomplete without a trace](archive/bug-earlier-archives-cannot-be-verified.md)
 - [`export` failed for a high block number](archive/bug-export-fails-for-high-blocks.md)
 - [Unmounted disks started a new cluster](archive/bug-history-known-3-unmounted-archive.md)
 - [`restore` and `export` split an atomic batch](archive/bug-history-known-5-restore-inside-batch.md)
@@ -49,6 +49,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Subscribers never got trimmed log from a slow archive](archive/bug-record-slow-archive-blocks-catch-up.md)
 - [A restore omitted a named object that the store did not list](archive/bug-restore-omits-unlisted-object.md)
 - [`restore` panicked on an S3 directory marker](archive/bug-restore-panics-on-directory-marker.md)
+- [A restore wrote to its source's archive](archive/bug-restore-writes-to-its-source.md)
 - [A PostgreSQL cluster did not start on SeaweedFS](archive/bug-s3-chunk-taken-for-log-segment.md)
 - [The log was trimmed behind a segment that was never durable](archive/bug-sync-archive-sync-error-trims-log.md)
 - [`export` succeeded although a write had failed](archive/bug-sync-export-misses-write-error.md)
@@ -76,6 +77,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A delayed copy of a request undid a later request](client/bug-delayed-renewal-ends-lease.md)
 - [`get_file_size` returned one copy's permanent error](client/bug-file-size-fails-with-one-copy.md)
 - [The old log answered a position of the new log](client/bug-history-known-1-position-without-epoch.md)
+- [An idle Python client accepted pages from a revoked page server](client/bug-idle-client-trusts-revoked-server.md)
 - [`close` succeeded although discarded batches were aborted](client/bug-input-close-hides-aborted-batches.md)
 - [A read reported a final error while the intact copy was only down](client/bug-input-corrupt-error-while-other-copy-is-down.md)
 - [False replies to a resent sequence number](client/bug-input-j10-sequence-replies.md)
@@ -156,6 +158,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A client that alone could not reach the leader lost or could not open its exclusive writer](log/bug-record-exclusive-open-not-forwarded.md)
 - [A refused replacement cuts off a healthy replica](log/bug-record-refused-replace-takes-effect.md)
 - [Two majorities after a replacement](log/bug-record-replace-replica-split-brain.md)
+- [A renewal moved a lease behind reclaimed history](log/bug-renewal-moves-lease-behind-history.md)
 - [A replaced log replica uploaded a segment of lost records after a forced recovery](log/bug-replaced-replica-uploads-lost-records.md)
 - [Frequent leader changes kept retention from running](log/bug-retention-starved-by-leader-changes.md)
 - [`subscribe_to_shards` never passed a position with over 64 MiB of entries](log/bug-shard-subscription-large-position.md)
@@ -189,6 +192,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Forced recovery ignores archived log after a gap](operations/bug-backup-force-recover-upload-gap.md)
 - [An interrupted `certificates create` left an authority without a key](operations/bug-certificates-create-loses-key.md)
 - [`certificates create` overwrote the authority's key](operations/bug-certificates-create-overwrites-key.md)
+- [A dead primary looked healthy](operations/bug-dead-primary-looks-healthy.md)
 - [Delayed requests to single nodes undid later changes](operations/bug-delayed-operator-requests.md)
 - [No forced recovery was possible if a page server's replacement had a new address](operations/bug-force-recover-ignores-new-server-address.md)
 - [`log force-recover` took a prefix of the surviving log for another log](operations/bug-force-recover-names-no-obsolete-replica.md)
@@ -236,6 +240,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A commit logged a page of a relation that it had not locked](postgres/bug-commit-logs-page-without-lock.md)
 - [WAL with a zeroed record is saved](postgres/bug-core-wal-zeros-accepted.md)
 - [`CREATE DATABASE` corrupted a GIN index of over 46 MiB](postgres/bug-create-database-corrupts-gin-page.md)
+- [`end-stream` deleted the state of a node that then opened](postgres/bug-end-stream-deletes-stalled-state.md)
 - [A start that failed after its takeover hid the configuration of a later `end-stream`](postgres/bug-failed-takeover-keeps-stale-configuration.md)
 - [An idle replication slot kept every page snapshot](postgres/bug-idle-slot-keeps-page-snapshots.md)
 - [An import without a manifest accepted emptied files, and a compute node's directory](postgres/bug-import-accepts-emptied-file.md)
@@ -317,10 +322,15 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [An unreadable `postgresql.conf` was deleted from the cluster](postgres/bug-pgslot-unreadable-configuration-is-deleted.md)
 - [A private key that root owned with mode 0640 was refused](postgres/bug-private-key-of-root-refused.md)
 - [A promotion ended when one call of its fence took 10 s](postgres/bug-promotion-ends-at-slow-fence.md)
+- [A promotion invalidated a stock standby's synchronized slot](postgres/bug-promotion-invalidates-synchronized-slot.md)
+- [A promotion replaced the node's open log file](postgres/bug-promotion-moves-open-log-file.md)
+- [A promoted node's first commits could skip the synchronous standby](postgres/bug-promotion-skips-synchronous-standby.md)
+- [A read node with `PGSERVICE` opened and never followed](postgres/bug-read-node-inherits-libpq-variables.md)
 - [Recovery could read old bytes before a promotion had zeroed them](postgres/bug-read-node-recycles-old-wal.md)
 - [No read node opened after a crash inside many subtransactions](postgres/bug-read-node-waits-for-subtransactions.md)
 - [`pg_reload_conf()` returned true for a file that later nodes do not get](postgres/bug-reload-acknowledges-rejected-edit.md)
 - [A sequence repeated values after an aborted `ALTER SEQUENCE`](postgres/bug-repair-uses-aborted-sequence-options.md)
+- [A repeated restore left a gap in the WAL before the log](postgres/bug-repeated-restore-leaves-wal-gap.md)
 - [A replaced primary acknowledged the commit of an open transaction](postgres/bug-replaced-primary-acknowledges-commit.md)
 - [A restartpoint during a promotion invalidated a slot](postgres/bug-restartpoint-invalidates-loading-slot.md)
 - [A restore failed on a lost chunk that an older snapshot does not need](postgres/bug-restore-fails-on-lost-chunk.md)
@@ -335,6 +345,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A stray file in `pg_twophase` stopped snapshots](postgres/bug-stray-twophase-file-loses-unlogged-tables.md)
 - [Two certificate checks of the stream were lenient](postgres/bug-stream-certificate-checks.md)
 - [The snapshot of a resumed stream's end was taken for an orphan](postgres/bug-stream-end-snapshot-taken-for-orphan.md)
+- [A switch record that filled its segment crashed the primary](postgres/bug-switch-record-at-segment-end.md)
 - [A killed postmaster left backends and their clients waiting](postgres/bug-t11pg-killed-postmaster-leaves-hung-backends.md)
 - [SIGTERM to all of a node's processes hung the shutdown](postgres/bug-t11pg-sigterm-to-all-processes-hangs-shutdown.md)
 - [SIGTERM to all processes during the first start lost a stock server's unlogged tables](postgres/bug-t12pg-sigterm-in-first-start-loses-unlogged-tables.md)
@@ -369,6 +380,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 ## store
 
 - [A shard copy omitted pages after its source was rebuilt](store/bug-backup-shard-copy-skips-pages.md)
+- [A moment of wrong bytes from the disk destroyed intact pages](store/bug-brief-wrong-bytes-destroy-pages.md)
 - [A burst of new pages filled the index before pushback started](store/bug-burst-outruns-memory-pushback.md)
 - [The comparison of a store of 0.1.0 waited for a commit for each shard](store/bug-comparison-commits-for-each-shard.md)
 - [The comparison of a store of 0.1.0 drew conclusions from pages that prove nothing](store/bug-comparison-skips-damaged-pages.md)

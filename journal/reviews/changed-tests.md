@@ -56,6 +56,23 @@ A third model read the second's own edits. 089b2e9, ddac312, 34309f9, 9666e54 an
 | The test of a lagging worker's pressure | As strict: the exact value, ahead of the next page. |
 | bab0670 | **Still weaker in time.** Tests that fill the log must save 4 MiB in each 60 s, not the whole load, which measured the machine's speed. The slowest step of ten loaded runs took 3 s. The descriptor test is as strict: it saves 40 MiB during the flood, and neither form forbade an election. |
 
+## Tests that were relaxed after a failure, before 0.2.0
+
+A model that wrote none of these changes restored each or judged it, once [each test had its own process](../design/operations/test-runner.md).
+These verdicts replace the earlier ones on this page.
+
+| Commit | Relaxation | Now |
+|---|---|---|
+| d1d183b | 16 shards in place of 4,096 | **Restored.** Since the comparison shares a position, both tests take under 3 s. |
+| 3784fff | Up to 13 minutes until the log is trimmed | **Restored** to 60 s. The slowdown did not recur: on two cores with eight busy loops, the slowest of 151 appends of 4 MiB took 0.8 s. Its cause is unknown. |
+| 089b2e9 | One answered read in place of 80% | **Restored, except for speed.** 80% of the reads must be answered, time out, or wait too long for their position. Refusing them no longer passes. |
+| 32e806e | An upload is repeated until one causes no report | **Stricter.** A report fails the test unless the proxy measured a stall of over 50 ms in that upload. In 60 runs on one core with up to six busy loops, no upload was repeated. |
+| a7d67a0 | The row locker ignores a lock timeout | The timeout is right, since that statement can deadlock with the workload. But a run could pass without a multixact. **Stricter:** the test ends with a lock and an update that must succeed, and checks that a multixact exists. |
+| 23e28b3 | 1,500 batches in place of 60 s | **Accepted.** The resource is used up by batches, not by time. 60 s allowed up to 2,400, and each batch still has a timeout. |
+| 34309f9 | 60 s for each 4 MiB until the log is full | **Accepted.** A limit on the whole load is a speed goal. These tests assert the state at the limit, and a stopped writer still fails them. |
+| 90617ba | New writers every 5 s until the leader hands over | **Accepted.** A leader that is short of CPU ignores reports by design. A test in simulated time requires a handover after the first reports, and `lone_writer_that_cannot_reach_the_leader_appends_through_a_follower` requires writes without one. |
+| de88a3c | Stream tests avoid `pg_basebackup --slot` | **Accepted while that bug is open.** They follow the manual, and its expected-failure test forces the race that they only met by chance. |
+
 ## Intermittent failures
 
 `append_until_log_is_trimmed` once exceeded its 60 s on a host with four runnable threads for each core, while apply lag limited its writer to under 1 MB/s.

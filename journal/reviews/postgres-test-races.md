@@ -12,7 +12,7 @@ A model found these by repeated runs and by reading every test. In each case the
 
 ## Forks of the test process
 
-All tests share one process, which forks for every node and every `psql`. A fork blocks page faults and allocations in all threads. With a
+Until [each test got its own](../design/operations/test-runner.md), all tests shared one process, which forked for every node and every `psql`. A fork blocks page faults and allocations in all threads. With a
 32-thread runtime for each test and imports inside it, the process reached 2 GB and 1,366 threads. Short tests took a minute while 40% of
 the CPU time was idle, and the proxy between a compute node and the log stalled with them.
 
