@@ -95,6 +95,7 @@ async fn serve_connection(
     };
     let (sender, mut backlog_limit) = (connection.sender.clone(), Some(backlog_limit));
     let mut session = Session {
+        version: connection.get_protocol_version(),
         sender,
         authorizer: connection.reader.create_node_authorizer(),
         node_version_check,
@@ -187,6 +188,7 @@ enum Forwarding {
 struct Session {
     sender: FrameSender,
     authorizer: NodeAuthorizer,
+    version: ProtocolVersion,
     /// Whether the peer's version allows it to act as a node.
     node_version_check: Result<(), ServiceError>,
     reader_limits: Arc<ReaderLimits>,
@@ -223,6 +225,10 @@ impl Session {
                             self.authorizer
                                 .authorize_node(NodeId::PageServer(report.worker.server))?;
                         }
+                        if matches!(&request, Request::OpenWriter(open) if open.request.is_exclusive)
+                        {
+                            self.check_metadata_version()?;
+                        }
                         let request = request.with_change_version(call.change_version);
                         let permit = self.reader_limits.admit_request(&request).await;
                         self.submit_request(frame.request_id, request, permit)
@@ -237,6 +243,22 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Keeps a compute node of 0.2.0 from replacing a primary whose metadata it cannot read.
+    fn check_metadata_version(&self) -> Result<(), ServiceError> {
+        let has_metadata =
+            |replica: &Replica| replica.get_log().get_state().get_metadata().is_some();
+        if self.version.is_at_least(ProtocolVersion::V0_3)
+            || !self.subscriptions.handle.inspect_replica(has_metadata)
+        {
+            return Ok(());
+        }
+        Err(ServiceError::invalid(format!(
+            "the writer has protocol version {}, but the log's metadata needs version {}; upgrade it",
+            self.version.0,
+            ProtocolVersion::V0_3
+        )))
     }
 
     fn handle_message(&mut self, peer_epoch: u64, message: Message) {
@@ -324,6 +346,8 @@ impl Session {
                 })
             }
             ForwardToLeader::METHOD => {
+                // The leader would see only this replica's version.
+                self.check_metadata_version()?;
                 let leader = connect_to_leader(handle, call.parse_params()?).await?;
                 self.forwarding = Some(Forwarding::ToLeader(Box::new(leader)));
                 self.answer_call(request_id, call, |_: ForwardToLeader| Ok(()))

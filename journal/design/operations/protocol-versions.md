@@ -38,6 +38,25 @@ The raise is therefore an [annotation](../log/replicated-annotations.md), which 
 
 A forced recovery from a replica that lacks the raise returns to version 2, and the leader raises it again once every node runs.
 
+## A compute node of 0.2.0 after one of 0.3.0
+
+Compute nodes are clients, so one of 0.2.0 can start after the raise. It cannot list the newer metadata snapshots. The first probe, a changed setting, showed nothing wrong.
+The second did: after a clean shutdown of a 0.3.0 primary, a 0.2.0 primary started with an empty unlogged table.
+
+| Option | Result |
+|---|---|
+| Let the raise wait for compute nodes | The leader does not know the stopped ones. |
+| Refuse every exclusive writer of version 1 after the raise | It breaks programs of 0.2.0, and the restart of a primary that is not upgraded yet. |
+| **Refuse it while the log has a metadata record** | Only a writer of 0.3.0 sets one. |
+
+A read node of 0.2.0 looks like any other reader, so it is not refused, and can start with older settings and access rules.
+
+## Error text
+
+Five decisions parsed a message: an overload, an unreadable page, the previous interval of a damaged page, a settings mismatch and a missing archive. Each now has a field or a code.
+A node of 0.2.0 sends none of the fields. During an upgrade, a copy from such a node therefore retries an unreadable page, and keeps no versions before a damaged one;
+reads of those are refused. One parse remains: the S3 library has no distinct error for `NoSuchBucket`.
+
 ## The tests
 
 | Option | Cost |

@@ -217,3 +217,26 @@ async fn primary_and_read_node_stay_online_during_an_upgrade() {
     primary.restart(database.create_start_command(BINARY, &[])).unwrap();
     check_database(&primary.endpoint, transfer_count, "7MB");
 }
+
+#[tokio::test]
+async fn primary_of_the_previous_release_cannot_replace_an_upgraded_one() {
+    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
+    let cluster = &database.cluster;
+    stop_node(&mut database.start_node(&cluster.old_binary, &[]));
+    cluster.old.stop_all().await.unwrap();
+    cluster.start_current_nodes().await;
+    cluster.wait_for_current_version().await;
+    let mut primary = database.start_node(BINARY, &[]);
+    let script = "alter system set work_mem = '7MB'; create unlogged table t as select 1";
+    primary.endpoint.run_sql(script).unwrap();
+    stop_node(&mut primary);
+
+    // The old binary cannot read that shutdown's metadata, and would empty the table.
+    let query = "select count(*), current_setting('work_mem') from t";
+    let command = database.create_start_command(&cluster.old_binary, &[]);
+    match NodeProcess::start(command, &database.installation) {
+        Ok(node) => panic!("it started with {:?}", node.endpoint.run_sql(query)),
+        Err(error) => assert!(error.to_string().contains("protocol version 1"), "{error}"),
+    }
+    assert_eq!(database.start_node(BINARY, &[]).endpoint.run_sql(query).unwrap(), "1|7MB");
+}
