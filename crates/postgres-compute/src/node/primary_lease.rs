@@ -1,17 +1,21 @@
 //! Confirms for the library that no other primary has opened.
 //!
-//! A new primary registers in the archive, saves WAL, and then waits for the old one's lease. So
-//! either the log or the archive can confirm, and queries continue while only one is unreachable.
+//! A new primary saves WAL, and then waits for the old one's lease. Only the log can confirm: a
+//! takeover needs no archive, so that may not know of it.
 
 use std::time::{Duration, Instant};
 
 use surgepage_postgres_preload::message::{FAILURE, PRIMARY_LEASE};
 use tokio::sync::Mutex;
 
-use super::{NodeContext, durable_files};
+use super::NodeContext;
 
 /// How long a backend waits before it checks for a cancellation and asks again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// In a cluster with `enable_test_features`, this file in the data directory confirms too. Tests
+/// use it to look at a primary that cannot reach the log.
+const TEST_CONFIRMATION_PATH: &str = "surgepage/confirm-primary";
 
 /// The start of the last successful confirmation, which answers all requests from before it.
 #[derive(Default)]
@@ -30,14 +34,12 @@ impl PrimaryLease {
             return true;
         }
         let start_time = Instant::now();
-        let check_archive = async {
-            tokio::time::sleep(PRIMARY_LEASE / 2).await;
-            durable_files::check_registration(context).await
-        };
-        tokio::select! {
-            Ok(true) = context.flusher.confirm_sole_writer(&context.client) => {}
-            Ok(()) = check_archive => {}
-            else => return false,
+        let is_confirmed_for_test = context.client.get_config().enable_test_features
+            && context.data_directory.join(TEST_CONFIRMATION_PATH).exists();
+        if !is_confirmed_for_test
+            && !matches!(context.flusher.confirm_sole_writer(&context.client).await, Ok(true))
+        {
+            return false;
         }
         *confirmation_time = Some(start_time);
         true

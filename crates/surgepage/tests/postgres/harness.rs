@@ -145,6 +145,11 @@ pub fn assert_error_contains<T>(result: Result<T, impl std::fmt::Display>, expec
     assert!(format!("{error:#}").contains(expected), "expected {expected:?} in: {error:#}");
 }
 
+/// Lets the primary at `endpoint` start queries while it cannot reach the log.
+pub fn disable_primary_lease(endpoint: &Endpoint) -> Result<()> {
+    Ok(std::fs::write(endpoint.socket_directory.join("data/surgepage/confirm-primary"), "")?)
+}
+
 /// Checks every table and B-tree of every database.
 pub fn run_amcheck(endpoint: &Endpoint) -> Result<()> {
     endpoint.run_program(

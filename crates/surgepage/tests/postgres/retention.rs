@@ -127,6 +127,7 @@ fn read_new_index_during_log_outage(scenario: &mut Scenario) -> Result<()> {
     session.run_sql("create table t as select generate_series(1, 3) n")?;
     // The first run brings the catalog pages into shared buffers.
     session.run_sql(SCRIPT)?;
+    crate::harness::disable_primary_lease(scenario.endpoint)?;
     let cluster = &scenario.database.cluster;
     let mut replicas = cluster.list_nodes();
     replicas.retain(|node| matches!(node, NodeId::LogReplica(_)));

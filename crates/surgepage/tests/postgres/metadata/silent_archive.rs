@@ -14,7 +14,8 @@ use super::{
     check_restored_primary, promote_node, publish_snapshot, save_record_after, shut_down_node,
     write_random_file,
 };
-use crate::harness::{BINARY, TestDatabase, wait_until};
+use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
+use crate::log_proxy::{Partition, ProxiedNode};
 
 /// A configuration of the cluster whose S3 service accepts connections and never replies.
 struct SilentArchive {
@@ -113,12 +114,27 @@ fn upload_of_a_large_file_delays_no_checkpoint() -> Result<()> {
     let archive = SilentArchive::new(&database)?;
     let primary = archive.start_node(&database, &[])?;
     write_random_file(&primary, "root.crt", 200_000)?;
-    let mut session = crate::harness::Session::connect(&primary.endpoint)?;
+    let mut session = Session::connect(&primary.endpoint)?;
     let reload = std::thread::spawn(move || session.run_sql("select pg_reload_conf()"));
     wait_until("the reload is requested", || Ok(primary.read_log().contains("received SIGHUP")))?;
     primary
         .endpoint
         .run_sql("select pg_create_physical_replication_slot('s', true); checkpoint")?;
     assert!(!reload.is_finished());
+    Ok(())
+}
+
+#[test]
+fn replaced_primary_answers_no_query_although_the_archive_knows_no_successor() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let old_primary = ProxiedNode::start(&database, &[])?;
+    let mut session = Session::connect(&old_primary.endpoint)?;
+    session.check_rows("create table t as select 1 n; table t", "1")?;
+    publish_snapshot(&old_primary)?;
+    old_primary.set_partition(Partition::Both);
+    let archive = SilentArchive::new(&database)?;
+    archive.start_node(&database, &[])?.endpoint.run_sql("update t set n = 2")?;
+    session.run_sql("set statement_timeout = '2s'")?;
+    assert_error_contains(session.run_sql("table t"), "statement timeout");
     Ok(())
 }

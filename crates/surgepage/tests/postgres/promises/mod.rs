@@ -135,6 +135,7 @@ fn commit_of_a_partitioned_primary_waits_invisibly_and_cannot_be_cancelled() -> 
     let primary = ProxiedNode::start(&database, &[])?;
     let mut session = Session::connect(&primary.endpoint)?;
     let process_id = session.run_sql("create table t (n int); select pg_backend_pid()")?;
+    crate::harness::disable_primary_lease(&primary.endpoint)?;
     primary.set_partition(Partition::Both);
     let commit = thread::spawn(move || session.run_sql(INSERT));
     wait_until_true(
