@@ -37,6 +37,17 @@ The replicated state has one **record**: an opaque value of up to 1 MiB, the obj
 The methods need the writer role. Otherwise every reader's credential could fetch the server's TLS key, which only the archive's credentials could before.
 A read node with a reader's credential therefore uses the archive, and `ALTER SYSTEM` waits up to 1 s for its upload so that such a node normally sees it.
 
+## The cost: queries wait for the log
+
+A primary that could not reach the log used to answer queries if the archive had no later registration. The first version of this design overlooked that, and
+two tests hung. A takeover with only the log and an old primary with only the archive share no witness, so the old one could answer from its old state.
+
+| Option | Result |
+|---|---|
+| Only the log confirms | Chosen. New queries on the primary wait during a log outage or an election, as commits do. Read nodes do not use this lease. |
+| The archive confirms for a few seconds after the last contact with the log | Not built. Every takeover in an outage of the archive would wait that long. |
+| Page servers as the witness | Not built. A restarted server reports an earlier position, so it could confirm a replaced primary. |
+
 ## Measurements
 
 Seconds until the command reports, after a crash of the primary of an empty database with a logical slot. Each cell has three runs of a test build on a busy

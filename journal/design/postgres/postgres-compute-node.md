@@ -71,7 +71,7 @@ that gives up waiting after 50 ms, both tests failed.
 | Old SLRU segments | A node starts with the newest 32 segments of each SLRU. Opening, removing or listing an older one, or taking a snapshot, waits until it is restored. A restart copies it from the previous run if its checksum matches. |
 | Redo | Recovery skips a record unless one of its pages is in shared buffers, and reads pages at exactly its replay position. Query conflicts are still resolved. |
 | Promotion | It keeps the timeline, because the log cannot fork. |
-| Primary lease | A query needs confirmation, at most 50 ms old and from the log or the archive, that no other primary has opened. A new primary waits that long. |
+| Primary lease | A query needs confirmation, at most 50 ms old and from the log, that no other primary has opened. A new primary waits that long. |
 | Lease | A read node's lease keeps history from its replay position, and carries its oldest xmin. |
 
 | A page stays on the primary's disk while | Otherwise |
