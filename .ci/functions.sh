@@ -7,9 +7,11 @@ cache_directory="${XDG_CACHE_HOME:-$HOME/.cache}/surgepage"
 install_program() {
     local program=$1 package=$2 version=$3
     PATH="$PATH:$cache_directory/$package/bin"
-    command -v "$program" >/dev/null ||
-        micromamba create --yes --quiet --prefix "$cache_directory/$package" \
-            --channel conda-forge "$package=$version"
+    command -v "$program" >/dev/null && return
+    mkdir -p "$cache_directory"
+    # The lint and the tests install concurrently, through one package cache.
+    flock "$cache_directory/micromamba.lock" micromamba create --yes --quiet \
+        --prefix "$cache_directory/$package" --channel conda-forge "$package=$version"
 }
 
 # Runs each argument as a shell command, all at once. It fails at the end if any has failed.

@@ -33,8 +33,8 @@ took 15, the wheel 3, and the three releases' binaries 16. These four now run at
 | Long tests first | At most the longest test's time. | Chosen. |
 | One `initdb` for all tests | 0.8 CPU-seconds in each of about 150 tests, or 3% of the total. | Chosen. An import only reads its source, so nothing is copied. A test's second database runs `initdb`, for another system identifier. |
 | One import for all tests | 0.45 CPU-seconds in each, or 1.6%. | Not built. The archive is bound to its `cluster_id`, and clusters with one id share their high-water marks. A copy would need a tool that forges identities. |
-| Build no examples for the tests | Their compilation and 15 links. The five largest took 120 CPU-seconds. | Chosen. Clippy checks them. |
-| Merge the small test programs | Not measured. 29 of the 56 programs have about 2 MB or less. | Not built. |
+| Build no examples for the tests | Their compilation and 15 links. The five largest took 125 CPU-seconds. | Chosen. Clippy checks them. |
+| Merge the small test programs | Not measured. 33 of the 56 programs are under 3 MB. | Not built. |
 | Python's tests in 8 processes | They take 19 s. The serial time was not measured. | Chosen. |
 | Retries | They would hide races, which have [often been bugs](../../reviews/changed-tests.md#intermittent-failures). | Never. |
 
