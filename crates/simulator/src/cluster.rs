@@ -33,6 +33,9 @@ const FAULT_PHASE_DURATION: Duration = Duration::from_secs(12);
 /// How long a healed cluster may take to save more log, and then to settle.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// How long replay retries a checksum mismatch that nothing repairs, before it passes that page.
+const MISMATCH_TIMEOUT: Duration = Duration::from_secs(30);
+
 const CONDITION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Cluster {
@@ -167,8 +170,12 @@ impl Cluster {
 
     fn run_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) {
         let deadline = self.world.now + RECOVERY_TIMEOUT;
+        let mut delay = None;
         while !condition(self) {
-            if self.world.now > deadline {
+            if self.world.now > deadline
+                && self.world.now
+                    > deadline + *delay.get_or_insert_with(|| self.find_mismatch_delay())
+            {
                 let replicas = self.replicas.iter().flat_map(ReplicaMachine::get_replica);
                 let replicas: Vec<_> = replicas.map(Replica::get_status).collect();
                 let servers: Vec<_> = self.servers.iter().map(ServerMachine::get_status).collect();
@@ -181,6 +188,16 @@ impl Cluster {
                 self.handle_next_event();
             }
         }
+    }
+
+    /// Returns the time that a server needs on top if it is behind with unrepaired damage. Its clock
+    /// may be slow.
+    fn find_mismatch_delay(&self) -> Duration {
+        let mut statuses = self.servers.iter().flat_map(ServerMachine::get_status);
+        let is_waiting = statuses.any(|status| {
+            status.checksum_failures > status.pages_repaired && status.applied < self.pages.saved
+        });
+        if is_waiting { MISMATCH_TIMEOUT * 3 / 2 } else { Duration::ZERO }
     }
 
     fn is_settled(&self) -> bool {

@@ -63,8 +63,10 @@ impl Cluster {
             let log = create_log();
             let (format, seed) =
                 (Arc::new(NativeFormat::default()), mix_bits(1 + 3 * seed + u64::from(id)));
-            let replica =
+            let mut replica =
                 Replica::new(config.clone(), ReplicaId(id), format, Limits::default(), log, seed);
+            // Replies show commits only if none waits for the readers of a previous epoch.
+            replica.gate.lease_duration = Duration::ZERO;
             Node { replica, is_paused: false, send_millis: 1, syncs: VecDeque::new() }
         };
         let nodes = (0..3).map(create_node).collect();

@@ -51,6 +51,14 @@ impl SimulatedArchive {
         self.segments.extend(writes.map(|(_, segment)| segment));
     }
 
+    /// Stores a segment with the saved log of `replica`, as an upload that was in flight.
+    #[cfg(test)]
+    pub fn add_late_segment(&mut self, replica: &Replica) {
+        let end = replica.get_log().get_commit().position;
+        let origin = replica.compute_end_lineage().find_origin(end).expect("the log has records");
+        self.segments.push(Segment { start: self.find_end(), end, origin });
+    }
+
     /// Iterates over the segments that readers see.
     fn iterate_segments(&self) -> impl Iterator<Item = &Segment> {
         let segments = self.segments.iter();

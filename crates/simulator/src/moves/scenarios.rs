@@ -432,6 +432,29 @@ fn recovery_is_refused_if_the_archive_has_more_than_the_copies() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a late segment refuses the new epoch")]
+fn new_epoch_serves_although_a_lost_segment_precedes_the_change_of_the_owner() {
+    run_scenario(3, true, |site| {
+        site.set_archive_reachable(false);
+        let config = site.edit_addresses(0..3);
+        let copies = site.start_copies(&config);
+        site.set_archive_reachable(false);
+        site.isolate_hosts(&[0, 1, 2]);
+        let (epoch, end) =
+            (site.get_epoch(), site.get_replica(copies[0]).unwrap().get_status().saved);
+        site.run_for(REFUSAL_DURATION);
+        site.force_recovery(&copies, true).unwrap();
+        site.checker.accept_loss(epoch, end);
+        let lost_process = site.hosts[0].process.take().unwrap();
+        site.archive.add_late_segment(&lost_process.replica);
+        site.stop_hosts(&[1, 2]);
+        site.set_archive_reachable(true);
+        site.run_for(REFUSAL_DURATION);
+        assert!(!site.is_refused(&copies), "known issue: a late segment refuses the new epoch");
+    });
+}
+
+#[test]
 fn lagging_replica_stores_no_refusal_after_a_recovery() {
     run_scenario(3, true, |site| {
         site.move_all_at_once();
