@@ -60,6 +60,13 @@ heard of its move.
 - A wrong guess in the checker: that a recovery loses only what follows the survivor's end. A deposed leader survives with unsaved entries
   at positions that the lost disks had filled otherwise, so the loss starts at its commit.
 
+## A late segment before the change of the owner
+
+It is a known issue, and loses nothing: the archive then proves saved records that the operator did not know of, and `force-recover` would
+have refused for them. An epoch that takes the archive from its ancestor without the comparison would end it, but a recovered copy that is
+later given the original's URL would then hide the original's log. A safe fix lets `force-recover` record the accepted end in the owner
+before the epoch begins. It was not built.
+
 ## The first step
 
 Before the redesign, the four losses were closed by refusals: a claim always needed `--accept-loss-after` and
