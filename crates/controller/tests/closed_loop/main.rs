@@ -8,7 +8,7 @@ use std::time::Duration;
 use surgepage_controller::replay::ReplaySettings;
 use surgepage_format::mix_bits;
 
-use crate::simulation::{Conditions, Trace, run_simulation};
+use crate::simulation::{Conditions, Popularity, Trace, run_simulation};
 
 const NORMAL_RATE: f64 = 0.6e6;
 /// About 70% of what the model can replay.
@@ -223,7 +223,7 @@ fn pushback_ends_with_a_heavy_overload_and_a_short_one_has_none() {
 fn backlog_beyond_memory_slows_writers_early_and_evenly() {
     let [feedback, age] = ["feedback", "age:0.85"].map(|policy| {
         let trace = run_simulation(policy, SETTINGS, 80, |_| Conditions {
-            uniform_page_count: Some(25_000.0),
+            popularity: Popularity { min_rank: 1.0, max_rank: 25_001.0, skew: 0.0 },
             page_cost: Duration::from_micros(600),
             record_memory_bytes: 0.3 * SETTINGS.max_apply_lag_bytes as f64,
             ..Conditions::with_rate(BURST_RATE / 2.0)
@@ -232,6 +232,32 @@ fn backlog_beyond_memory_slows_writers_early_and_evenly() {
         lowest_rate / trace.summarize(50..80, |window| window.saved_bytes_per_second).mean
     });
     assert!(feedback > 0.7 && age < 0.5, "{feedback} {age}");
+}
+
+#[test]
+fn limit_on_replay_capacity_ends_once_nothing_is_pending() {
+    // Every image is an urgent one, so the image rate follows the write rate at any capacity.
+    let large_settings =
+        ReplaySettings { max_apply_lag_bytes: 105_000_000_000, ..SHORT_AGE_SETTINGS };
+    let default_age_settings =
+        ReplaySettings { max_record_age: Duration::from_hours(2), ..SETTINGS };
+    for (settings, earlier_rate, idle_seconds) in [
+        (default_age_settings, 5e6, 3.0),
+        (default_age_settings, 3e5, 0.0),
+        (large_settings, 3e5, 0.0),
+    ] {
+        let trace = run_simulation("feedback", settings, 25, |seconds| Conditions {
+            urgent_chain_length: 1,
+            record_memory_bytes: 30_000.0,
+            cost_factor: if (15.0..15.5).contains(&seconds) { 100.0 } else { 1.0 },
+            ..Conditions::with_rate(match seconds {
+                15.0.. => 3e6,
+                _ if seconds < 15.0 - idle_seconds => earlier_rate,
+                _ => 0.0,
+            })
+        });
+        assert_no_pushback(&trace, 19..25);
+    }
 }
 
 #[test]

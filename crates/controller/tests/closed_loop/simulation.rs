@@ -10,7 +10,7 @@ use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
 use surgepage_protocol::{WorkerId, WriterId};
 
-use crate::worker::{READS_PER_TICK, RECORD_BYTES, Worker};
+use crate::worker::{READS_PER_TICK, Worker};
 
 pub const TICK: Duration = Duration::from_millis(1);
 const WINDOW: Duration = Duration::from_millis(100);
@@ -28,6 +28,28 @@ impl Random {
     }
 }
 
+/// A continuous Zipf distribution of writes over the pages' ranks.
+#[derive(Clone, Copy)]
+pub struct Popularity {
+    pub min_rank: f64,
+    pub max_rank: f64,
+    /// The exponent. 0 is uniform.
+    pub skew: f64,
+}
+
+impl Popularity {
+    pub fn draw_rank(&self, random: &mut Random) -> usize {
+        let (fraction, exponent) = (random.draw_fraction(), 1.0 - self.skew);
+        let rank_ratio = self.max_rank / self.min_rank;
+        let factor = if exponent == 0.0 {
+            rank_ratio.powf(fraction)
+        } else {
+            (1.0 + fraction * (rank_ratio.powf(exponent) - 1.0)).powf(exponent.recip())
+        };
+        (self.min_rank * factor) as usize
+    }
+}
+
 /// The load and the environment at one instant.
 #[derive(Clone, Copy)]
 pub struct Conditions {
@@ -35,8 +57,11 @@ pub struct Conditions {
     pub batch_bytes: u64,
     /// The share of the core that reads need.
     pub read_share: f64,
-    /// Writes are skewed, unless they are uniform over this many pages.
-    pub uniform_page_count: Option<f64>,
+    pub popularity: Popularity,
+    /// The log bytes for each record that the worker indexes.
+    pub record_bytes: u64,
+    pub record_cost: Duration,
+    pub urgent_chain_length: u32,
     pub page_cost: Duration,
     /// Multiplies the cost of replay.
     pub cost_factor: f64,
@@ -54,9 +79,12 @@ impl Conditions {
     pub fn with_rate(log_bytes_per_second: f64) -> Self {
         Self {
             log_bytes_per_second,
-            batch_bytes: RECORD_BYTES,
+            batch_bytes: 1000,
             read_share: 0.3,
-            uniform_page_count: None,
+            popularity: Popularity { min_rank: 1.0, max_rank: 100_000.0, skew: 1.0 },
+            record_bytes: 1000,
+            record_cost: Duration::from_micros(50),
+            urgent_chain_length: 8,
             page_cost: Duration::from_micros(100),
             cost_factor: 1.0,
             record_memory_bytes: f64::INFINITY,

@@ -12,10 +12,8 @@ use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 
 use crate::simulation::{Conditions, Random, TICK};
 
-pub const RECORD_BYTES: u64 = 1000;
-const PAGE_COUNT: usize = 100_000;
-const RECORD_COST: Duration = Duration::from_micros(50);
-const URGENT_CHAIN_LENGTH: u32 = 8;
+/// Backlog points are exact to the bound divided by this.
+const INTERVALS_PER_BOUND: u64 = 4096;
 /// Spilling, which is free in this model, keeps the usage of memory at this.
 const EVICTION_USAGE: f64 = 0.65;
 pub const READS_PER_TICK: u64 = 5;
@@ -35,6 +33,9 @@ pub struct Worker {
     /// The position of each page's first pending record, which is its key in `chain_lengths`.
     chain_starts: Vec<Position>,
     chain_lengths: BTreeMap<Position, u32>,
+    /// The number of keys of `chain_lengths` in each interval of `interval_bytes`.
+    interval_counts: BTreeMap<u64, u64>,
+    interval_bytes: u64,
     urgent_chains: VecDeque<Position>,
     /// When the core finishes the work that it has started.
     busy_until: Duration,
@@ -49,8 +50,10 @@ impl Worker {
             sample: WorkerSample::default(),
             read_backlog: Duration::ZERO,
             pending_record_count: 0,
-            chain_starts: vec![Position(0); PAGE_COUNT],
+            chain_starts: Vec::new(),
             chain_lengths: BTreeMap::new(),
+            interval_counts: BTreeMap::new(),
+            interval_bytes: settings.max_apply_lag_bytes / INTERVALS_PER_BOUND,
             urgent_chains: VecDeque::new(),
             busy_until: Duration::ZERO,
             image_credit: 0.0,
@@ -58,21 +61,20 @@ impl Worker {
     }
 
     pub fn index_log(&mut self, log_end: Position, conditions: &Conditions, random: &mut Random) {
+        self.chain_starts.resize(conditions.popularity.max_rank as usize + 1, Position(0));
         while self.sample.received < log_end {
-            self.sample.received = self.sample.received + RECORD_BYTES;
-            let page = match conditions.uniform_page_count {
-                Some(page_count) => (page_count * random.draw_fraction()) as usize,
-                // A log-uniform rank approximates a Zipf distribution with exponent 1.
-                None => (PAGE_COUNT as f64).powf(random.draw_fraction()) as usize - 1,
-            };
+            self.sample.received = self.sample.received + conditions.record_bytes;
+            let page = conditions.popularity.draw_rank(random);
             if !self.chain_lengths.contains_key(&self.chain_starts[page]) {
                 self.chain_starts[page] = self.sample.received;
+                let interval = self.sample.received.0 / self.interval_bytes;
+                *self.interval_counts.entry(interval).or_default() += 1;
             }
             let chain_length = self.chain_lengths.entry(self.chain_starts[page]).or_default();
             *chain_length += 1;
-            self.sample.indexed_redo_time += RECORD_COST;
+            self.sample.indexed_redo_time += conditions.record_cost;
             self.pending_record_count += 1;
-            if *chain_length == URGENT_CHAIN_LENGTH {
+            if *chain_length == conditions.urgent_chain_length {
                 self.urgent_chains.push_back(self.chain_starts[page]);
             }
         }
@@ -109,7 +111,8 @@ impl Worker {
             None => self.sample.received,
         };
         self.sample.record_memory_usage = EVICTION_USAGE.min(
-            (self.pending_record_count * RECORD_BYTES) as f64 / conditions.record_memory_bytes,
+            (self.pending_record_count * conditions.record_bytes) as f64
+                / conditions.record_memory_bytes,
         );
     }
 
@@ -121,7 +124,7 @@ impl Worker {
             let cost = self.replay_chain(start, conditions);
             self.sample.urgent_replay_time += cost;
             self.sample.urgent_redo_time +=
-                RECORD_COST * (earlier_count - self.pending_record_count) as u32;
+                conditions.record_cost * (earlier_count - self.pending_record_count) as u32;
         }
         while let Some((&start, _)) = self.chain_lengths.first_key_value()
             && start <= self.controller.get_plan().get_max_position(self.sample.oldest_replay_count)
@@ -138,7 +141,13 @@ impl Worker {
 
     fn replay_chain(&mut self, start: Position, conditions: &Conditions) -> Duration {
         let Some(length) = self.chain_lengths.remove(&start) else { return Duration::ZERO };
-        let cost = (conditions.page_cost + RECORD_COST * length).mul_f64(conditions.cost_factor);
+        let interval = start.0 / self.interval_bytes;
+        match self.interval_counts[&interval] {
+            1 => self.interval_counts.remove(&interval),
+            count => self.interval_counts.insert(interval, count - 1),
+        };
+        let cost = (conditions.page_cost + conditions.record_cost * length)
+            .mul_f64(conditions.cost_factor);
         self.busy_until += cost;
         self.sample.busy_time += cost;
         self.pending_record_count -= u64::from(length);
@@ -154,11 +163,14 @@ impl Worker {
     }
 
     pub fn update_plan(&mut self, now: Duration) {
-        let page_count = self.chain_lengths.len();
-        let points = self.chain_lengths.keys().rev().copied().zip((1..=page_count as u64).rev());
-        let mut backlog =
-            Vec::from_iter(points.step_by(page_count.div_ceil(BACKLOG_POINT_COUNT).max(1)));
-        backlog.reverse();
+        let (page_count, mut rank) = (self.chain_lengths.len() as u64, 0);
+        let get_quantile = |rank| rank * BACKLOG_POINT_COUNT as u64 / page_count;
+        let backlog =
+            Vec::from_iter(self.interval_counts.iter().filter_map(|(interval, count)| {
+                rank += count;
+                (get_quantile(rank) > get_quantile(rank - count))
+                    .then_some((Position(interval * self.interval_bytes), rank))
+            }));
         self.controller.update_plan(now, &self.sample, &backlog);
     }
 

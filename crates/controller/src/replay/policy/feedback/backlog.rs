@@ -29,10 +29,13 @@ impl Backlog<'_> {
         Position(self.log_end.0.saturating_sub((lag * self.bound_bytes) as u64))
     }
 
+    pub fn get_page_count(&self) -> u64 {
+        self.points.last().map_or(0, |&(_, page_count)| page_count)
+    }
+
     /// Returns the density that keeps the lag constant if the pages are evenly distributed.
     pub fn get_mean_density(&self) -> f64 {
-        let page_count = self.points.last().map_or(0, |&(_, page_count)| page_count);
-        page_count as f64 / self.log_end.bytes_since(self.replayed).max(1) as f64
+        self.get_page_count() as f64 / self.log_end.bytes_since(self.replayed).max(1) as f64
     }
 
     /// Returns the density at which replay passes `point` before its lag reaches `max_lag`.

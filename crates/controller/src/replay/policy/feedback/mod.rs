@@ -131,7 +131,7 @@ impl ReplayPolicy for FeedbackPolicy {
 
         let replay_up_to =
             backlog.get_position(DUE_LAG_FRACTION).max(self.age_limit.get_due_position());
-        let is_saturated = self.add_page_credit(&delta, page_rate)
+        let is_saturated = (self.add_page_credit(&delta, page_rate) && !points.is_empty())
             || sample.replayed < replay_up_to.min(sample.received);
         let is_overloaded = is_saturated && peak_lag > LIMITING_LAG_FRACTION;
         self.overloaded_seconds =

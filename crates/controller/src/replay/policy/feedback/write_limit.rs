@@ -36,6 +36,7 @@ pub(super) struct WriteRateLimiter {
     ingest_rate: SmoothedRatio,
     oldest_replay_rate: SmoothedRatio,
     image_rate: SmoothedRatio,
+    peak_page_count: u64,
     debt: WriteDebt,
 }
 
@@ -49,8 +50,12 @@ impl WriteRateLimiter {
         ingest_rate: f64,
         may_start: bool,
     ) -> Option<ResourceLimit> {
+        // The admitted rate lets the backlog grow. If it halves instead, replay has spare capacity,
+        // and the measured image rate only follows the write rate.
+        self.peak_page_count = self.peak_page_count.max(backlog.get_page_count());
+        let has_spare_capacity = 2 * backlog.get_page_count() <= self.peak_page_count;
         // Outside the in-sync set, the ingest rate is that of catching up.
-        if !sample.is_in_sync || (!may_start && self.debt.is_zero()) {
+        if !sample.is_in_sync || has_spare_capacity || (!may_start && self.debt.is_zero()) {
             *self = Self::default();
             return None;
         }
@@ -62,8 +67,9 @@ impl WriteRateLimiter {
             backlog.points.iter().map(|&point| backlog.compute_density(point, MAX_LAG_FRACTION));
         let density = densities.fold(0.0, f64::max);
         if self.ingest_rate.get_ratio().is_none() {
-            // Until now replay kept its pace.
-            let seconds = filter_seconds - FILTER_SECONDS.start;
+            // Until now replay kept its pace. An `ingest_rate` of 0 is one that is not yet measured.
+            let seconds =
+                if ingest_rate > 0.0 { filter_seconds - FILTER_SECONDS.start } else { 0.0 };
             self.ingest_rate.add_sample(ingest_rate * seconds, seconds, 0.0);
             self.oldest_replay_rate.add_sample(density * ingest_rate * seconds, seconds, 0.0);
             self.image_rate = self.oldest_replay_rate;
