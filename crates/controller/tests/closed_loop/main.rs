@@ -1,5 +1,6 @@
 //! Both control loops against a model of a worker, in simulated time.
 
+mod month_end;
 mod simulation;
 mod worker;
 
@@ -46,7 +47,8 @@ fn create_pulse(seconds: f64, period_seconds: f64) -> Conditions {
 fn step_settles_at_85_percent_of_the_bound_and_drains_afterwards() {
     let trace = run_simulation("feedback", SETTINGS, 180, |seconds| {
         if seconds < 70.0 {
-            create_step(seconds)
+            // The core is under two thirds busy, so it needs no slack for a slowdown.
+            Conditions { read_share: 0.15, ..create_step(seconds) }
         } else {
             Conditions::with_rate(NORMAL_RATE / 20.0)
         }
@@ -262,16 +264,18 @@ fn limit_on_replay_capacity_ends_once_nothing_is_pending() {
 
 #[test]
 fn overload_stays_below_the_quota_of_a_disk_that_stalls_reads() {
-    let [feedback, idle] = ["feedback", "idle"].map(|policy| {
-        let trace = run_simulation(policy, SETTINGS, 70, |_| Conditions {
-            image_quota: Some(1500.0),
-            ..Conditions::with_rate(OVERLOAD_RATE)
+    for image_quota in [700.0, 1200.0, 1500.0] {
+        let [feedback, idle] = ["feedback", "idle"].map(|policy| {
+            let trace = run_simulation(policy, SETTINGS, 70, |_| Conditions {
+                image_quota: Some(image_quota),
+                ..Conditions::with_rate(OVERLOAD_RATE)
+            });
+            let late_fraction = trace.summarize(20..70, |window| window.late_read_fraction).mean;
+            (late_fraction, assert_smooth_writers(&trace, 40..70))
         });
-        let late_fraction = trace.summarize(20..70, |window| window.late_read_fraction).mean;
-        (late_fraction, assert_smooth_writers(&trace, 40..70))
-    });
-    assert!(feedback.0 < 0.005 && idle.0 > 0.02, "{feedback:?} {idle:?}");
-    assert!(feedback.1 > 0.85 * idle.1, "{feedback:?} {idle:?}");
+        assert!(feedback.0 < 0.005 && idle.0 > 0.02, "{feedback:?} {idle:?}");
+        assert!(feedback.1 > 0.85 * idle.1, "{feedback:?} {idle:?}");
+    }
 }
 
 #[test]

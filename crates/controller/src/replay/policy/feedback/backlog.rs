@@ -33,6 +33,18 @@ impl Backlog<'_> {
         self.points.last().map_or(0, |&(_, page_count)| page_count)
     }
 
+    /// Returns the point at `position`, with a linear estimate of its page count.
+    pub fn interpolate_point(&self, position: Position) -> BacklogPoint {
+        let (earlier, later) =
+            self.points.split_at(self.points.partition_point(|point| point.0 <= position));
+        let (start, start_count) = earlier.last().copied().unwrap_or((self.replayed, 0));
+        let added_count = later.first().map_or(0.0, |&(end, end_count)| {
+            (end_count - start_count) as f64 * position.bytes_since(start) as f64
+                / end.bytes_since(start).max(1) as f64
+        });
+        (position, start_count + added_count as u64)
+    }
+
     /// Returns the density that keeps the lag constant if the pages are evenly distributed.
     pub fn get_mean_density(&self) -> f64 {
         self.get_page_count() as f64 / self.log_end.bytes_since(self.replayed).max(1) as f64

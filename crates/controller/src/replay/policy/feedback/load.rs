@@ -1,5 +1,6 @@
 //! Estimates of the writers' load.
 
+use super::burst::{Burst, BurstDetector};
 use crate::filter::SmoothedRatio;
 use crate::replay::WorkerSample;
 use crate::replay::sample::SampleDelta;
@@ -7,6 +8,10 @@ use crate::replay::settings::ReplaySettings;
 
 /// The filters' time constant, as a fraction of the bound or of the maximum record age.
 const FILTER_FRACTION: f64 = 1.0 / 12.0;
+
+/// The time constant of the recent rate, and the multiple of it that can count as current.
+const RECENT_FILTER_SECONDS: f64 = 0.3;
+const MAX_RECENT_RATE_FACTOR: f64 = 2.0;
 
 /// A worker that lacks this fraction of the bound is catching up. It learns of the saved log in jumps.
 const CATCH_UP_FRACTION: f64 = 1.0 / 32.0;
@@ -31,10 +36,12 @@ const MAX_COST_RATIO: f64 = 2.0;
 pub(super) struct WriteLoad {
     /// The rate at which the log is saved. A worker that catches up receives it faster.
     ingest_rate: SmoothedRatio,
+    recent_rate: SmoothedRatio,
     /// The time constants that `ingest_rate` covers.
     measured_age: f64,
     /// Whether the previous sample knew the saved position, and was near it.
     was_current: bool,
+    burst_detector: BurstDetector,
     /// It decays over the maximum record age.
     burst_rate: f64,
     redo_seconds_per_byte: SmoothedRatio,
@@ -49,6 +56,7 @@ impl WriteLoad {
         delta: &SampleDelta,
         sample: &WorkerSample,
         settings: &ReplaySettings,
+        max_burst_seconds: f64,
     ) {
         let bound_bytes = settings.max_apply_lag_bytes.max(1) as f64;
         let elapsed_fraction = delta.seconds / settings.max_record_age.as_secs_f64();
@@ -59,6 +67,10 @@ impl WriteLoad {
             let SampleDelta { urgent_replay_seconds, urgent_redo_seconds, .. } = *delta;
             self.ingest_rate.add_sample(delta.saved_bytes, delta.seconds, age);
             self.measured_age += age;
+            let recent_age = delta.seconds / RECENT_FILTER_SECONDS;
+            self.recent_rate.add_sample(delta.saved_bytes, delta.seconds, recent_age);
+            let saved_log = (delta.saved_bytes, delta.seconds);
+            self.burst_detector.add_sample(saved_log, sample.saved, bound_bytes, max_burst_seconds);
             self.redo_seconds_per_byte.add_sample(
                 delta.indexed_redo_seconds,
                 delta.received_bytes,
@@ -83,6 +95,20 @@ impl WriteLoad {
 
     pub fn get_ingest_rate(&self) -> f64 {
         self.ingest_rate.get_ratio().unwrap_or(0.0)
+    }
+
+    /// Returns the ingest rate, or less once the burst or pulse that raised it has ended.
+    pub fn get_current_rate(&self) -> f64 {
+        let recent_rate = self.recent_rate.get_ratio().unwrap_or(0.0);
+        self.get_ingest_rate().min(MAX_RECENT_RATE_FACTOR * recent_rate)
+    }
+
+    pub fn get_usual_rate(&self) -> f64 {
+        self.burst_detector.get_usual_rate()
+    }
+
+    pub fn get_burst(&self) -> Option<Burst> {
+        self.burst_detector.get_burst()
     }
 
     /// Returns the lowest ingest rate for which replay is paced. It regains headroom after a burst.
@@ -122,7 +148,7 @@ mod tests {
             let received = Position(80_000_000 + u64::from(index) * 200_000).min(saved);
             let sample = WorkerSample { saved, received, ..Default::default() };
             let delta = samples.compute_delta(UPDATE_INTERVAL * index, &sample);
-            load.add_sample(&delta, &sample, &settings);
+            load.add_sample(&delta, &sample, &settings, 1800.0);
         }
         assert!((load.get_ingest_rate() - 1e6).abs() < 1e3, "{}", load.get_ingest_rate());
         assert!(load.get_recovery_rate() < 1e3, "{}", load.get_recovery_rate());

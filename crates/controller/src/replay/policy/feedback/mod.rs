@@ -1,11 +1,14 @@
 //! The default policy: the slowest even pace of replay at which every page meets its deadline.
 //!
 //! A young backlog that will fit in memory is left alone until it nears the bound, because the burst may
-//! end first. journal/design/control/control-laws.md has the laws and the stability argument.
+//! end first. Between bursts, spare capacity frees the bound for the next one.
+//! journal/design/control/control-laws.md has the laws and the stability argument.
 
 mod age_limit;
 mod backlog;
+mod burst;
 mod disk_budget;
+mod headroom;
 mod load;
 mod memory_forecast;
 mod read_guard;
@@ -18,6 +21,7 @@ use std::time::Duration;
 use self::age_limit::AgeLimit;
 use self::backlog::Backlog;
 use self::disk_budget::compute_disk_queue_delay;
+use self::headroom::{HeadroomInputs, HeadroomPacer};
 use self::load::WriteLoad;
 use self::memory_forecast::MemoryForecast;
 use self::read_guard::ReadGuard;
@@ -49,7 +53,8 @@ const UNABSORBED_BOUND_COUNTS: Range<f64> = 2.0..4.0;
 const EARLY_START_LAG_FRACTION: f64 = 0.4;
 
 /// The predicted peak lag from which a backlog that fits in memory may limit writers, and how long
-/// that prediction must last. The lag absorbs a shorter slowdown.
+/// that prediction must last. The lag absorbs a shorter slowdown. Once writers wait anyway, the
+/// due lag takes its place.
 const LIMITING_LAG_FRACTION: f64 = 0.95;
 const LIMITING_SECONDS: f64 = 0.5;
 
@@ -83,6 +88,7 @@ pub(super) struct FeedbackPolicy {
     undurable_bytes: SmoothedRatio,
     cpu_seconds_per_page: SmoothedRatio,
     age_limit: AgeLimit,
+    headroom_pacer: HeadroomPacer,
     memory_forecast: MemoryForecast,
     read_guard: ReadGuard,
     spill_guard: SpillGuard,
@@ -118,22 +124,41 @@ impl ReplayPolicy for FeedbackPolicy {
         // At 1, the burst cannot be absorbed.
         let overrun =
             if self.load.exceeds_core() { 1.0 } else { self.memory_forecast.get_overrun() };
-        let bound_count = ingest_rate * self.age_limit.get_young_seconds() / bound_bytes;
-        let lead =
-            EARLY_START_LAG_FRACTION * normalize_to_range(bound_count, UNABSORBED_BOUND_COUNTS);
-        let urgency = normalize_to_range(peak_lag + lead, STARTING_LAG_FRACTIONS).max(overrun);
-        let page_rate = self.compute_page_rate(&backlog, urgency);
+        let urgency = self.compute_urgency(&backlog, peak_lag).max(overrun);
+        // Writers that wait do not show their rate.
+        let are_writers_slowed = sample.next_append_bytes > 0;
+        let current_rate =
+            if are_writers_slowed { ingest_rate } else { self.load.get_current_rate() };
+        let page_rate = self.compute_page_rate(&backlog, urgency, current_rate, 0.0);
         let shortage = normalize_to_range(sample.memory_usage, SCARCE_MEMORY_USAGES);
         let memory_page_rate =
             ingest_rate * backlog.get_mean_density() * shortage / (1.0 - shortage).max(1e-3);
         let page_rate = page_rate.max(memory_page_rate);
-        self.read_guard.add_sample(&delta, page_rate, sample.next_append_bytes > 0);
+        self.read_guard.add_sample(&delta, page_rate, are_writers_slowed);
+        let cost = self.cpu_seconds_per_page.get_ratio().unwrap_or(0.0);
+        let inputs = HeadroomInputs {
+            load: &self.load,
+            max_burst_seconds: self.age_limit.get_young_seconds(),
+            urgency,
+            recovery_page_rate: self.compute_page_rate(
+                &backlog,
+                urgency,
+                ingest_rate,
+                self.load.get_recovery_rate(),
+            ),
+            cpu_seconds_per_page: cost,
+            late_read_fraction: self.read_guard.get_late_fraction(),
+        };
+        let page_rate =
+            page_rate.max(self.headroom_pacer.compute_page_rate(&delta, &backlog, &inputs));
 
         let replay_up_to =
             backlog.get_position(DUE_LAG_FRACTION).max(self.age_limit.get_due_position());
         let is_saturated = (self.add_page_credit(&delta, page_rate) && !points.is_empty())
             || sample.replayed < replay_up_to.min(sample.received);
-        let is_overloaded = is_saturated && peak_lag > LIMITING_LAG_FRACTION;
+        let max_peak_lag =
+            if are_writers_slowed { DUE_LAG_FRACTION } else { LIMITING_LAG_FRACTION };
+        let is_overloaded = is_saturated && peak_lag > max_peak_lag;
         self.overloaded_seconds =
             if is_overloaded { self.overloaded_seconds + delta.seconds } else { 0.0 };
         let may_limit =
@@ -161,7 +186,6 @@ impl ReplayPolicy for FeedbackPolicy {
         if write_limit.is_some() {
             return plan;
         }
-        let cost = self.cpu_seconds_per_page.get_ratio().unwrap_or(0.0);
         // A cost estimate that is too low leaves credit unused, which raises the share.
         let budget_rate = page_rate + self.page_credit.max(0.0) * 4.0 / MAX_CREDIT_SECONDS;
         let cpu_share = if is_saturated { 1.0 } else { cost * budget_rate * BUDGET_MARGIN };
@@ -181,7 +205,8 @@ impl FeedbackPolicy {
         sample: &WorkerSample,
         settings: &ReplaySettings,
     ) {
-        self.load.add_sample(delta, sample, settings);
+        self.age_limit.add_sample(delta.seconds, sample, settings.max_record_age);
+        self.load.add_sample(delta, sample, settings, self.age_limit.get_young_seconds());
         let age = delta.seconds / COST_FILTER_SECONDS;
         let undurable_bytes = sample.replayed.bytes_since(sample.applied) as f64;
         self.undurable_bytes.add_sample(undurable_bytes * delta.seconds, delta.seconds, age);
@@ -189,14 +214,33 @@ impl FeedbackPolicy {
             let SampleDelta { oldest_replay_seconds, oldest_replay_count, .. } = *delta;
             self.cpu_seconds_per_page.add_sample(oldest_replay_seconds, oldest_replay_count, age);
         }
-        self.age_limit.add_sample(delta.seconds, sample, settings.max_record_age);
         self.spill_guard.add_sample(delta);
     }
 
-    /// Returns the pages a second that meet every deadline. Young pages count with `urgency`.
-    fn compute_page_rate(&self, backlog: &Backlog, urgency: f64) -> f64 {
-        let (ingest_rate, recovery_rate) =
-            (self.load.get_ingest_rate(), self.load.get_recovery_rate());
+    /// Returns 0 while young pages may wait for the burst to end, and 1 once they need their pace.
+    fn compute_urgency(&self, backlog: &Backlog, peak_lag: f64) -> f64 {
+        let bound_count =
+            self.load.get_ingest_rate() * self.age_limit.get_young_seconds() / backlog.bound_bytes;
+        let unabsorbed_weight = normalize_to_range(bound_count, UNABSORBED_BOUND_COUNTS);
+        // The pages from before a burst have their own pace, so only the burst must fit the bound.
+        let absorbed_lag = self
+            .load
+            .get_burst()
+            .map_or(peak_lag, |burst| backlog.get_lag(burst.start).min(peak_lag));
+        let unabsorbed_lag = peak_lag + EARLY_START_LAG_FRACTION;
+        let lag = absorbed_lag + unabsorbed_weight * (unabsorbed_lag - absorbed_lag);
+        normalize_to_range(lag, STARTING_LAG_FRACTIONS)
+    }
+
+    /// Returns the pages a second that meet every deadline at the higher of the two log rates.
+    /// For young pages, `ingest_rate` counts with `urgency`.
+    fn compute_page_rate(
+        &self,
+        backlog: &Backlog,
+        urgency: f64,
+        ingest_rate: f64,
+        recovery_rate: f64,
+    ) -> f64 {
         let page_rates = backlog.points.iter().map(|&point @ (position, page_count)| {
             let density = backlog.compute_density(point, DUE_LAG_FRACTION);
             match self.age_limit.find_remaining_seconds(position) {

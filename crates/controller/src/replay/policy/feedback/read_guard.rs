@@ -34,7 +34,7 @@ const RECOVERED_SECONDS: f64 = 5.0;
 
 /// The limit, over the rate at its start. Above this range it is no longer needed.
 const RATE_FACTORS: Range<f64> = 0.7..1.3;
-const STARTING_FACTOR: f64 = 0.8;
+const STARTING_FACTOR: f64 = 0.9;
 
 /// After so long at the lowest rate, replay is not why reads are late, and no limit starts for
 /// [`RETRY_SECONDS`].
@@ -82,7 +82,7 @@ impl ReadGuard {
         self.page_rate.add_sample(delta.oldest_replay_count, delta.seconds, age);
         self.retry_seconds -= delta.seconds;
 
-        let late_fraction = self.late_fraction.get_ratio().unwrap_or(0.0);
+        let late_fraction = self.get_late_fraction();
         let Some(limit) = &mut self.limit else {
             let page_rate = self.page_rate.get_ratio().unwrap_or(0.0);
             let is_needed = are_writers_slowed
@@ -93,10 +93,8 @@ impl ReadGuard {
             self.needed_seconds = if is_needed { self.needed_seconds + seconds } else { 0.0 };
             if self.needed_seconds > STARTING_SECONDS {
                 self.needed_seconds = 0.0;
-                // The first stalls are the longest, so `page_rate` understates the quota.
-                let starting_rate = page_rate.midpoint(pace.max(page_rate));
                 self.limit = Some(PageRateLimit {
-                    starting_rate,
+                    starting_rate: page_rate,
                     factor: STARTING_FACTOR,
                     ..Default::default()
                 });
@@ -120,6 +118,11 @@ impl ReadGuard {
             (self.limit, self.retry_seconds) = (None, RETRY_SECONDS);
         }
         self.limit.take_if(|limit| limit.factor > RATE_FACTORS.end);
+    }
+
+    /// Returns the recent fraction of reads that were late for a disk that replay kept busy.
+    pub fn get_late_fraction(&self) -> f64 {
+        self.late_fraction.get_ratio().unwrap_or(0.0)
     }
 
     /// Returns how many pages oldest-first replay may start until the next sample, if it is limited.
