@@ -180,9 +180,12 @@ impl Replica {
 
     /// Takes a request. Its reply appears in [`Output::replies`] with `token`.
     pub fn handle_request(&mut self, token: RequestToken, request: Request) {
-        if !matches!(request, Request::ReportProgress(_) | Request::MoveReplica(_))
-            && let Err(error) = self.check_serving()
-        {
+        let admission = match &request {
+            Request::ReportProgress(_) => Ok(()),
+            Request::MoveReplica(request) => self.check_move_support(request.replica),
+            _ => self.check_serving(),
+        };
+        if let Err(error) = admission {
             return self.replies.push((token, Err(error)));
         }
         if matches!(request, Request::Append(_) | Request::OpenWriter(_)) {

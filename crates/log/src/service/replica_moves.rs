@@ -1,8 +1,8 @@
 //! Commits the new address of a replica.
 
 use surgepage_config::parse_host;
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::discovery::{MoveReplica, MovedReplica};
-use surgepage_protocol::{ProtocolVersion, ServiceError};
 
 use super::LeaderService;
 use crate::ReplicaTable;
@@ -28,12 +28,6 @@ impl LeaderService {
         MoveReplica { replica: id, address, previous_version }: MoveReplica,
     ) -> Result<MovedReplica, ServiceError> {
         let state = &self.proposer.state;
-        if !state.get_cluster_version().is_at_least(ProtocolVersion::V0_3) {
-            return Err(ServiceError::invalid(
-                "no log replica can move until every node runs release 0.3.0; `status` names the \
-                 others",
-            ));
-        }
         let mut table = self.replica_table.clone();
         state
             .get_annotations()

@@ -1,12 +1,13 @@
 //! The combinations of releases that must not run together.
 
 use surgepage_client::ClientError;
-use surgepage_local_cluster::NodeId;
+use surgepage_local_cluster::{NodeId, PortReservation};
+use surgepage_postgres_process::run_command;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::{ProtocolVersion, ReplicaId, ServerId};
 
 use super::{PREVIOUS_RELEASE, UpgradedCluster};
-use crate::harness::wait_until;
+use crate::harness::{BINARY, wait_until};
 
 const REPLICA: NodeId = NodeId::LogReplica(ReplicaId(2));
 const PAGE_SERVER: NodeId = NodeId::PageServer(ServerId(1));
@@ -70,4 +71,31 @@ async fn raise_waits_for_stopped_nodes_and_then_excludes_the_previous_release() 
         let refusal = "has protocol version 2 (release 0.2.0), but version 3 (release 0.3.0)";
         cluster.wait_for_log_line(node, refusal).await;
     }
+}
+
+#[tokio::test]
+async fn replica_that_is_lost_during_the_upgrade_is_replaced_once_the_others_are_upgraded() {
+    let mut cluster = UpgradedCluster::create(PREVIOUS_RELEASE, |_, _| {});
+    cluster.old.start_all().unwrap();
+    cluster.wait_until_ready().await;
+    cluster.old.wipe(REPLICA).unwrap();
+    let port = PortReservation::acquire().unwrap();
+    let arguments = ["log", "replace-replica", "--id", "2", "--address", &port.get_address()];
+    for id in (0..2).map(ReplicaId) {
+        run_command(&mut cluster.create_command(BINARY, &arguments)).unwrap_err();
+        cluster.old.stop(NodeId::LogReplica(id)).await.unwrap();
+        cluster.current.start(NodeId::LogReplica(id)).unwrap();
+        cluster.connect().get_saved_position().await.unwrap();
+    }
+    run_command(&mut cluster.create_command(BINARY, &arguments)).unwrap();
+    cluster
+        .current
+        .update_config(|config| config.log_replicas[2].address = port.get_address())
+        .unwrap();
+    cluster.current.start(REPLICA).unwrap();
+    cluster.wait_until_ready().await;
+    for node in cluster.list_page_servers() {
+        cluster.upgrade_node(node).await;
+    }
+    cluster.wait_for_current_version().await;
 }
