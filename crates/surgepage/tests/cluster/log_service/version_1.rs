@@ -2,9 +2,11 @@
 //! zeros. It wrote `record-1` to `record-6` with a restart after each, and trimmed the first two.
 //! For `version-1-full`, it wrote `record-1` and restarted until it had used 192 MiB of segments.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 
 use surgepage_client::{PageId, SavedBatch};
+use surgepage_disk::DataDirectory;
 use surgepage_format::Position;
 use surgepage_log::Limits;
 use surgepage_protocol::ReplicaId;
@@ -34,6 +36,12 @@ fn load_fixture(name: &str, cluster_id: &str) -> LogCluster {
             file.set_len(Limits::default().segment_bytes as u64).unwrap();
         }
     }
+    // The fixture's shard map has other ports, so without this file of release 0.2.0 the replica
+    // takes its directory for another cluster's copy. The `upgrade` tests open one without it.
+    let address = cluster.get_config().log_replicas[0].address.clone();
+    let location = BTreeMap::from([("addresses", [address])]);
+    let directory = DataDirectory::open_existing(&directory).unwrap();
+    directory.write_metadata("location.toml", &location).unwrap();
     cluster
 }
 
