@@ -219,7 +219,9 @@ impl Consensus {
             Body::Reject { stream_id, log_end, commit } if stream_id == peer.stream.id => {
                 let is_matching =
                     log_end.term == self.vote.term || self.log.contains_point(log_end);
-                peer.stream.restart_at(if is_matching { log_end } else { commit });
+                if is_matching || !self.has_lost_records || log_end.position == commit.position {
+                    peer.stream.restart_at(if is_matching { log_end } else { commit });
+                }
             }
             _ => {}
         }

@@ -93,6 +93,9 @@ pub(crate) struct Consensus {
     /// Whether a majority of proven disks voted in the last election that this replica won.
     pub has_proven_voters: bool,
     pub log_creation: LogCreation,
+    /// Whether this leader's log is known to lack saved records, which a follower may hold as entries
+    /// that it does not know to be committed. The leader then replaces no record of a follower.
+    pub has_lost_records: bool,
     /// Whether the replica takes no message and starts no election.
     is_suspended: bool,
     now: Duration,
@@ -136,6 +139,7 @@ impl Consensus {
             is_stopping: false,
             has_proven_voters: false,
             log_creation: LogCreation::Allowed,
+            has_lost_records: false,
             is_suspended: false,
             now: Duration::ZERO,
             election_deadline: Duration::ZERO,

@@ -6,7 +6,7 @@ use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
 
 use super::Replica;
-use crate::gate::{ArchiveEvent, GateRecord, HoldReason, ReplicaTable, Verdict};
+use crate::gate::{ArchiveEvent, GateRecord, HoldReason, RefusalReason, ReplicaTable, Verdict};
 use crate::{Output, Reply, RequestToken, Response};
 
 impl Replica {
@@ -185,6 +185,9 @@ impl Replica {
         let is_lineage_final =
             self.consensus.get_vote().trust == DiskTrust::Proven && !self.may_follow_new_epoch();
         self.gate.update_verdict(self.consensus.get_time(), &self.consensus.log, is_lineage_final);
+        self.consensus.has_lost_records = self.gate.verdict
+            == Verdict::Refuse(RefusalReason::OtherLog)
+            || self.service.as_ref().is_some_and(|service| service.has_loss_evidence());
     }
 
     /// Moves the replies that the verdict allows to `output`, and the record if it is due.

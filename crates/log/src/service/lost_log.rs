@@ -68,6 +68,11 @@ impl LeaderService {
         }
     }
 
+    /// Returns whether the log has evidence of a loss in this epoch, committed or not.
+    pub fn has_loss_evidence(&self) -> bool {
+        self.proposer.state.get_annotations().loss_evidence.is_some()
+    }
+
     /// Records the loss that `report` shows, if any.
     pub(super) fn compare_worker_history(&mut self, report: &ReportProgress) {
         let &ReportProgress { worker, received, epoch, .. } = report;

@@ -1,6 +1,6 @@
 //! `surgepage log force-recover`.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use surgepage_client::{Client, ClusterConfig, ClusterStatus, NodeStatus};
 use surgepage_format::Position;
@@ -117,6 +117,7 @@ async fn check_replicas<'a>(
     let replicas = rank_replicas(status)?;
     let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
     let lineage = client.call_replica(survivor, &GetLineage {}).await?;
+    let mut diverged_replica = None;
     for replica in &replicas[1..] {
         let &&ReplicaStatus { id, log_end: other_end, .. } = replica;
         let other_lineage = client.call_replica(id, &GetLineage {}).await?;
@@ -135,6 +136,11 @@ async fn check_replicas<'a>(
             "log replicas {survivor} and {id} hold logs of different epochs, which end at {log_end} \
              and {other_end}; restart {obsolete_replica} on an empty data directory first"
         );
+        if let Some(origin) = other_lineage.find_origin(other_end)
+            && (other_end > log_end || !lineage.contains_history(other_end, origin))
+        {
+            diverged_replica = Some((id, other_end));
+        }
     }
     let mut problems = replicas.iter().flat_map(|replica| &replica.problems);
     ensure!(
@@ -146,6 +152,15 @@ async fn check_replicas<'a>(
             ),
         "enough log disks have survived: the log service needs no forced recovery"
     );
+    // The highest term can be that of older disks, which have elected a leader since.
+    if let Some((id, other_end)) = diverged_replica {
+        bail!(
+            "log replica {id} holds records up to position {other_end} that log replica {survivor} \
+             lacks, although its last entry is older. If the disk of {survivor} is an older copy, \
+             those records are saved, so restart {survivor} on an empty data directory first; \
+             otherwise do that with {id}"
+        );
+    }
     Ok((replicas, lineage))
 }
 

@@ -229,6 +229,11 @@ pub async fn check_page_servers(
         )?;
         conflicts.extend(find_old_process_conflicts(client, map, survivor.log_end, lineage).await?);
     }
+    ensure!(
+        survivor.last_index > 0,
+        "every log replica is empty, so there is no log to continue; keep the page servers' files, \
+         and mount or put back a log disk, or use `surgepage restore`"
+    );
     let Some(conflict) = conflicts.first() else { return Ok(newest_map) };
     if !newest_map.is_some_and(|map| has_every_shard(&matching_servers, &map, survivor.trimmed)) {
         if archive.is_some()

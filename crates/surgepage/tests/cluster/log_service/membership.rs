@@ -309,3 +309,43 @@ async fn disks_continue_after_another_log_has_replaced_their_marks() {
     cluster.start_all_replicas().await;
     assert_eq!(cluster.connect().get_saved_position().await.unwrap(), end);
 }
+
+#[tokio::test]
+async fn current_disk_that_returns_to_older_ones_keeps_its_records() {
+    let cluster = LogCluster::start().await;
+    let (ids, current) = (cluster.list_replicas(), ReplicaId(0));
+    append_text(&cluster, b"old").await;
+    ids.iter().for_each(|id| copy_host(&cluster, *id));
+    cluster.start_and_wait().await;
+    let batch = append_text(&cluster, b"new").await;
+    cluster.client.get_page(PageId::new(1, 0), batch.end).await.unwrap();
+    cluster.assert_replica_holds(current, std::slice::from_ref(&batch)).await;
+    cluster.kill_replica(current);
+    let directory = cluster.get_data_directory(current);
+    copy_path(&directory, &directory.with_extension("current"));
+    ids.iter().for_each(|id| restore_disk(&cluster, *id));
+    cluster.start_all_replicas().await;
+    wait_for_problem(&cluster.client, "saved_records_lost").await;
+
+    cluster.wipe_replica(current);
+    fs::rename(directory.with_extension("current"), directory).unwrap();
+    cluster.start_replica(current);
+    cluster.wait_for_status(current, "follows", |status| status.leader.is_some()).await;
+    force_recovery(&cluster, batch.end).await.expect_error(1, "log replica 0 holds records");
+    ids[1..].iter().for_each(|id| cluster.wipe_replica(*id));
+    force_recovery(&cluster, batch.end).await.expect_success();
+    cluster.assert_replica_holds(ReplicaId(1), &[batch]).await;
+}
+
+#[tokio::test]
+async fn forced_recovery_is_refused_without_any_log() {
+    let cluster = LogCluster::start().await;
+    cluster.start_and_wait().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    cluster.client.get_page(PageId::new(1, 0), end).await.unwrap();
+    cluster.kill_all();
+    for id in cluster.list_replicas() {
+        fs::remove_dir_all(cluster.get_data_directory(id)).unwrap();
+    }
+    force_recovery(&cluster, end).await.expect_error(1, "every log replica is empty");
+}
