@@ -22,8 +22,9 @@ use crate::preamble::{
     HANDSHAKE_TIMEOUT, HandshakeReply, MAGIC, PREAMBLE_BYTES, Preamble, decode_preamble,
 };
 use crate::stream::{Stream, configure_socket};
-use crate::tls::{TlsContext, find_role};
+use crate::tls::{RELOAD_INTERVAL, find_role};
 use crate::tls_session::TlsSession;
+use crate::trust::{PeerChain, TrustTable};
 use crate::{Connection, Endpoint, TransportError};
 
 /// Answers the handshakes that reach one node.
@@ -32,13 +33,13 @@ pub(crate) struct Acceptor {
     settings: Arc<FixedSettings>,
     endpoints: Vec<Endpoint>,
     replicas: Vec<NodeId>,
-    tls: Option<Arc<TlsContext>>,
+    tls: Option<Arc<TrustTable>>,
     peers: Arc<PeerTable>,
 }
 
 impl Acceptor {
     pub fn new(config: &ClusterConfig, endpoints: Vec<Endpoint>) -> io::Result<Self> {
-        let (tls, peers) = (TlsContext::load(config)?, PeerTable::new(config));
+        let (tls, peers) = (TrustTable::load(config)?, PeerTable::new(config));
         let settings = FixedSettings::new(config).into();
         let replicas =
             config.log_replicas.iter().map(|replica| NodeId::LogReplica(replica.id)).collect();
@@ -80,9 +81,11 @@ impl Acceptor {
         let Some(tls) = self.tls.as_ref().filter(|_| first_byte[0] != MAGIC[0]) else {
             return Ok(Stream::without_tls(socket));
         };
-        let TlsSession { opener, sealer, peer_chain: chain } =
-            TlsSession::accept(tls.get_settings().server_config.clone(), &mut socket).await?;
-        let credential = PeerCredential::new(tls.clone(), self.cluster_id, chain, None);
+        let snapshot = tls.context.get_snapshot(RELOAD_INTERVAL);
+        let TlsSession { opener, sealer, peer_chain: certificates } =
+            TlsSession::accept(snapshot.settings.server_config.clone(), &mut socket).await?;
+        let trust = tls.register_chain(PeerChain { certificates, server_name: None }, &snapshot);
+        let credential = PeerCredential::new(trust, self.cluster_id);
         Ok(Stream::with_tls(socket, opener, sealer, credential))
     }
 
@@ -94,7 +97,7 @@ impl Acceptor {
         let Some(credential) = &stream.credential else {
             return Err(deny("the node requires TLS with a client certificate"));
         };
-        let certificate = credential.chain.first();
+        let certificate = credential.get_certificate();
         let role = certificate.and_then(|certificate| find_role(certificate, self.cluster_id));
         let role = role.ok_or_else(|| deny("the certificate has no role in this cluster"))?;
         let is_log_replica =

@@ -17,8 +17,9 @@ use uuid::Uuid;
 use crate::credential::PeerCredential;
 use crate::preamble::{HANDSHAKE_TIMEOUT, HandshakeReply, encode_preamble};
 use crate::stream::{Stream, configure_socket, create_socket};
-use crate::tls::{TlsContext, build_server_name, classify_handshake_error};
+use crate::tls::{RELOAD_INTERVAL, build_server_name, classify_handshake_error};
 use crate::tls_session::TlsSession;
+use crate::trust::{PeerChain, TrustTable};
 use crate::{Connection, Endpoint, TransportError, parse_reply};
 
 /// A connection fails when sent bytes stay unacknowledged for this long. A new connection then
@@ -36,14 +37,14 @@ pub struct Connector {
     cluster_id: Uuid,
     /// In a node, the settings that each peer must have. No answer depends on a client's.
     settings: Option<Arc<FixedSettings>>,
-    tls: Option<Arc<TlsContext>>,
+    tls: Option<Arc<TrustTable>>,
 }
 
 impl Connector {
     /// Creates a connector for the cluster of `config`, and loads its credential.
     pub fn new(config: &ClusterConfig) -> io::Result<Self> {
         let settings = config.is_node_process.then(|| FixedSettings::new(config).into());
-        Ok(Self { cluster_id: config.cluster_id, settings, tls: TlsContext::load(config)? })
+        Ok(Self { cluster_id: config.cluster_id, settings, tls: TrustTable::load(config)? })
     }
 
     /// Connects to `endpoint`, which listens at `address`.
@@ -98,10 +99,12 @@ impl Connector {
         SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
         let Some(tls) = &self.tls else { return Ok(Stream::without_tls(socket)) };
         let name = build_server_name(endpoint.get_node().to_label(), self.cluster_id);
-        let config = tls.get_settings().client_config.clone();
-        let TlsSession { opener, sealer, peer_chain: chain } =
+        let snapshot = tls.context.get_snapshot(RELOAD_INTERVAL);
+        let config = snapshot.settings.client_config.clone();
+        let TlsSession { opener, sealer, peer_chain: certificates } =
             TlsSession::connect(config, name.clone(), &mut socket).await?;
-        let credential = PeerCredential::new(tls.clone(), self.cluster_id, chain, Some(name));
+        let chain = PeerChain { certificates, server_name: Some(name) };
+        let credential = PeerCredential::new(tls.register_chain(chain, &snapshot), self.cluster_id);
         Ok(Stream::with_tls(socket, opener, sealer, credential))
     }
 }

@@ -29,6 +29,7 @@ mod stream;
 mod tls;
 mod tls_input;
 mod tls_session;
+mod trust;
 mod write_half;
 
 pub use acceptor::IncomingConnection;

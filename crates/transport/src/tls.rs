@@ -1,6 +1,6 @@
 //! Mutual TLS 1.3. A certificate's DNS names state its cluster, its role and its node.
 //!
-//! The files are read again at most once a second, so new certificates need no restart. Files that
+//! The files are read again about once a second, so new certificates need no restart. Files that
 //! have become invalid leave the last valid ones in use.
 
 use std::path::{Path, PathBuf};
@@ -138,11 +138,17 @@ fn build_settings(
     })
 }
 
+#[derive(Clone)]
+pub(crate) struct SettingsSnapshot {
+    pub settings: Arc<TlsSettings>,
+    /// When the last read of the files began.
+    pub read_time: Instant,
+}
+
 /// The current [`TlsSettings`].
 pub(crate) struct TlsContext {
     files: TlsFiles,
-    /// The settings, and when their files were last read.
-    current: Mutex<(Arc<TlsSettings>, Instant)>,
+    current: Mutex<SettingsSnapshot>,
 }
 
 impl TlsContext {
@@ -153,24 +159,30 @@ impl TlsContext {
             authority_path: tls.get_authority_path(),
             credential_path: tls.get_credential_path(&tls.credential),
         };
-        let current = Mutex::new((files.load_settings(None)?, Instant::now()));
+        let (read_time, settings) = (Instant::now(), files.load_settings(None)?);
+        let current = Mutex::new(SettingsSnapshot { settings, read_time });
         Ok(Some(Arc::new(Self { files, current })))
     }
 
     pub fn get_settings(&self) -> Arc<TlsSettings> {
-        let (settings, read_time) = &mut *self.current.lock().expect("loading does not panic");
-        if read_time.elapsed() >= RELOAD_INTERVAL {
-            *read_time = Instant::now();
-            match self.files.load_settings(Some(settings)) {
-                Ok(loaded) if Arc::ptr_eq(&loaded, settings) => {}
+        self.get_snapshot(RELOAD_INTERVAL).settings
+    }
+
+    /// Reads the files again if the last read is `max_age` old.
+    pub fn get_snapshot(&self, max_age: Duration) -> SettingsSnapshot {
+        let mut current = self.current.lock().expect("loading does not panic");
+        if current.read_time.elapsed() >= max_age {
+            current.read_time = Instant::now();
+            match self.files.load_settings(Some(&current.settings)) {
+                Ok(loaded) if Arc::ptr_eq(&loaded, &current.settings) => {}
                 Ok(loaded) => {
                     tracing::info!("loaded new certificates");
-                    *settings = loaded;
+                    current.settings = loaded;
                 }
                 Err(error) => tracing::warn!(%error, "keeping the previous certificates"),
             }
         }
-        settings.clone()
+        current.clone()
     }
 }
 

@@ -1,0 +1,41 @@
+# Checking the certificates of open connections
+
+## Problem
+
+A connection must end within two seconds of its peer's revocation or expiry. Each connection verified its own chain for
+that, on its I/O thread: one second after its handshake, and again after every change of the files. One such check
+verifies the signature twice, because the verifier states a chain's expiry only in an error.
+
+The full-rate run opens about 900 connections at once. Its first second was slow in every run with TLS: the generator's
+threads had 16 stalls of 4-18 ms, and read p99 was 22 ms. Those connections have fewer than ten distinct chains.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Start each connection from its handshake's verification | That second's p99 fell to 3.7 and 0.9 ms. A rotation would still stall every thread. |
+| Check only in a timer or a background thread | Gives a wrong answer. Python runs its connections only during calls, so after an idle period the check races with the next read. |
+| One verdict for each chain, computed by the first I/O thread that needs it | The stall still grows with the number of client credentials, and the thread still reads the files. |
+| **One verdict for each chain, with a deadline, renewed in the background** | Chosen. |
+
+## Design
+
+Each socket read and write compares the clock with its chain's deadline: the earlier of the chain's expiry, and two
+seconds after the files behind the verdict were read. Every 750 ms, one such check starts a thread that reads the files
+and moves all deadlines. It verifies a chain only if the chain is new or expired, or the files have changed.
+
+A check that finds its deadline passed renews the verdict itself, before any byte moves. So safety does not depend on
+the thread, only latency does. That path runs after a suspension, or if the thread is over 250 ms late.
+
+The thread lasts for one renewal. A permanent one would wake in an idle Python process, and be missing after its `fork`.
+
+Signature verifications in one process with 900 connections to 7 nodes, by count:
+
+| | Before | After |
+|---|---|---|
+| After the handshakes, and after each change of the files | 1,800 on I/O threads | 14 in the background |
+
+## What remains
+
+Handshakes still run on the thread that connects or accepts. Accepting one reads the files if no renewal has done so in
+the last second.
