@@ -112,6 +112,23 @@ async fn loss_of_the_newest_owner_hides_none_of_its_segments() -> Result<()> {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the claim hides segments of its own epoch")]
+async fn claim_keeps_the_segments_of_0_2_0_after_the_loss_of_their_owner() {
+    let fixture = Fixture::create().await.unwrap();
+    let (start, mut log) = (fixture.get_position(0), Lineage::default());
+    log.start_term(start, LOST_ORIGIN);
+    fixture.archive.claim_ownership(&log).await.unwrap();
+    upload_batches(&fixture, start, &[1], None).await.unwrap();
+    // Release 0.2.0 has begun this epoch and uploaded its log, and the epoch's owner is missing.
+    log.start_term(start + 10, NEW_ORIGIN);
+    upload_batches(&fixture, start + 10, &[2], None).await.unwrap();
+    assert_eq!(read_values(&fixture.archive, start).await.unwrap(), [1, 2]);
+    fixture.archive.claim_ownership(&log).await.unwrap();
+    let values = read_values(&fixture.archive, start).await.unwrap();
+    assert_eq!(values, [1, 2], "known issue: the claim hides segments of its own epoch");
+}
+
+#[tokio::test]
 async fn objects_of_a_lost_log_are_ignored_and_expire() -> Result<()> {
     let mut fixture = Fixture::create().await?;
     let [start, fork, lost_end] = [0, 100, 150].map(|count| fixture.get_position(count));
