@@ -20,6 +20,9 @@ pub use crate::trial::{TrialResult, calibrate_model};
 /// The image file keeps a third of its slots free, so that writes are sequential.
 const DISK_BYTES_PER_DATA_BYTE: f64 = 1.5;
 
+/// A fuller link queues reads.
+const MAX_LINK_UTILIZATION: f64 = 0.7;
+
 const LOG_REPLICA_COUNT: u32 = 3;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
@@ -35,6 +38,10 @@ pub struct SizingOptions {
     pub copies: u32,
     /// The most workers that a page server can have.
     pub max_cores_per_server: u32,
+    /// The PostgreSQL read nodes and other subscribers, each of which receives the whole log.
+    pub read_node_count: u32,
+    /// The speed of each node's network link, in one direction.
+    pub link_bytes_per_second: f64,
     /// The cluster's `max_record_age`.
     #[serde(skip)]
     pub max_record_age: Duration,
@@ -89,11 +96,15 @@ pub fn compute_plan(workload: &Workload, model: &CostModel, options: SizingOptio
     let required_cores = find_peak(&|demand| model.estimate_cores(demand));
     let required_disks = find_peak(&|demand| model.estimate_disks(demand, 0));
     let copies = f64::from(options.copies);
+    let network_bytes =
+        find_peak(&|demand| (demand.page_reads * PAGE_SIZE as f64).max(demand.log_bytes * copies));
 
     // The surviving servers take all reads and, after re-replication, all copies.
     let surviving_zones = f64::from((options.zone_count - 1).max(1));
-    let required_servers =
-        (required_cores / f64::from(options.max_cores_per_server)).max(required_disks).max(copies);
+    let required_servers = (required_cores / f64::from(options.max_cores_per_server))
+        .max(required_disks)
+        .max(network_bytes / (MAX_LINK_UTILIZATION * options.link_bytes_per_second))
+        .max(copies);
     let servers_per_zone = (required_servers / surviving_zones).ceil();
     let divide = |total: f64| (total / (servers_per_zone * surviving_zones)).ceil();
 
@@ -101,8 +112,6 @@ pub fn compute_plan(workload: &Workload, model: &CostModel, options: SizingOptio
     let written_bytes = find_peak(&|demand| demand.get_written_bytes(0));
     let retained_bytes = written_bytes * options.history.as_secs_f64()
         + copies * workload.max_apply_lag.as_u64() as f64;
-    let network_bytes =
-        find_peak(&|demand| (demand.page_reads * PAGE_SIZE as f64).max(demand.log_bytes * copies));
     let cores = divide(required_cores).max(1.0) as u32;
     let disk_bytes = (data_bytes + retained_bytes) * DISK_BYTES_PER_DATA_BYTE;
     let mean_written_bytes =
@@ -127,8 +136,30 @@ pub fn compute_plan(workload: &Workload, model: &CostModel, options: SizingOptio
             network_bytes_per_second: divide(network_bytes) as u64,
         },
         log_replica_count: LOG_REPLICA_COUNT,
-        log_replica: size_log_replica(workload, copies),
+        log_replica: size_log_replica(workload, copies + f64::from(options.read_node_count)),
     }
+}
+
+impl Plan {
+    /// Returns a warning if a log replica needs more than its link.
+    pub fn check_log_network(&self) -> Option<String> {
+        let [required_gbits, link_gbits] =
+            [self.log_replica.network_bytes_per_second as f64, self.options.link_bytes_per_second]
+                .map(|bytes| bytes * 8e-9);
+        (required_gbits > link_gbits).then(|| {
+            format!(
+                "a log replica needs {required_gbits:.1} Gbit/s, and its link has {link_gbits:.1}; \
+                 use a faster link or fewer read nodes"
+            )
+        })
+    }
+}
+
+/// Returns the plan with the fewest page servers, then the fewest cores, then the least disk space.
+pub fn find_smallest_plan(plans: &[Plan]) -> Option<&Plan> {
+    (plans.iter()).min_by_key(|plan| {
+        (plan.page_server_count, plan.page_server.cores, plan.page_server.disk_bytes)
+    })
 }
 
 /// Returns bounds around that of `workload`, and one that holds all of its log.
@@ -199,7 +230,7 @@ fn estimate_final_data_bytes(workload: &Workload) -> f64 {
     workload.pages as f64 * PAGE_SIZE as f64 + appended_bytes.sum::<f64>()
 }
 
-fn size_log_replica(workload: &Workload, copies: f64) -> NodeRequirements {
+fn size_log_replica(workload: &Workload, subscriber_count: f64) -> NodeRequirements {
     const LOG_BYTES_PER_CORE_SECOND: f64 = 150e6;
     const MEMORY_BYTES: u64 = 2_000_000_000;
     let phases = workload.phases.iter();
@@ -213,7 +244,7 @@ fn size_log_replica(workload: &Workload, copies: f64) -> NodeRequirements {
         disk_bytes: (total_bytes * LOG_DISK_FACTOR) as u64,
         random_reads_per_second: 0,
         written_bytes_per_second: peak_rate as u64,
-        // With a replica down, one follower feeds every copy, and it may also feed the archive.
-        network_bytes_per_second: (peak_rate * (copies + 1.0)) as u64,
+        // With a replica down, one follower feeds every subscriber, and maybe the archive.
+        network_bytes_per_second: (peak_rate * (subscriber_count + 1.0)) as u64,
     }
 }

@@ -48,6 +48,8 @@ pub struct TrialResult {
     pub read_failures: u64,
     /// The share of the CPU time that the host withheld.
     pub host_steal_fraction: f64,
+    /// Whether that share voids the latencies and the pushback.
+    pub is_void: bool,
     /// The mean apply lag.
     pub apply_lag_bytes: f64,
     /// The images that all page servers wrote.
@@ -58,8 +60,7 @@ pub struct TrialResult {
 
 /// Runs trials on the local cluster of `cluster`, and corrects `model` by their results.
 ///
-/// `binary` is the `surgepage` program. Returns the result of the last trial, or an error if its
-/// reads missed their goal.
+/// `binary` is the `surgepage` program. Returns the result of the last trial.
 pub fn calibrate_model(
     model: &mut CostModel,
     binary: &Path,
@@ -95,11 +96,11 @@ pub fn calibrate_model(
         let correction = model.correct_by_saturation(estimate_load(&trial, &trial.phases[0]));
         trial_count += 1;
         if trial_count == MAX_TRIAL_COUNT
-            || result.check_reads().is_ok()
+            || result.describe_read_miss().is_none()
                 && result.is_saturated
                 && correction.max(1.0 / correction) <= MAX_FINAL_CORRECTION
         {
-            return result.check_reads().map(|()| result);
+            return Ok(result);
         }
     }
 }
@@ -146,21 +147,34 @@ fn build_workload(
 }
 
 impl TrialResult {
-    /// Fails if the reads missed their goal, since the measured capacity then does not hold.
-    fn check_reads(&self) -> Result<(), BenchError> {
-        let miss = match self.read_p99_ms {
-            _ if self.read_failures > 0 => format!("{} reads failed", self.read_failures),
+    /// Returns the reasons for which a plan from this trial may be wrong.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let read_warning = self.describe_read_miss().map(|miss| {
+            format!(
+                "in the trial {miss}, so the plan may be too small; use an idle machine or a \
+                 faster disk"
+            )
+        });
+        let steal_warning = self.is_void.then(|| {
+            format!(
+                "the host withheld {:.1}% of the trial's CPU time, so the plan may be too large",
+                self.host_steal_fraction * 100.0
+            )
+        });
+        let saturation_warning = (!self.is_saturated)
+            .then(|| "the trial did not saturate its servers, so fewer may do".to_owned());
+        [read_warning, steal_warning, saturation_warning].into_iter().flatten().collect()
+    }
+
+    /// Returns how the reads missed their goal. The measured capacity then does not hold.
+    fn describe_read_miss(&self) -> Option<String> {
+        match self.read_p99_ms {
+            _ if self.read_failures > 0 => Some(format!("{} reads failed", self.read_failures)),
             Some(p99) if p99 >= READ_P99_LIMIT_MS => {
-                format!("read p99 was {p99:.1} ms, not under {READ_P99_LIMIT_MS} ms")
+                Some(format!("read p99 was {p99:.1} ms, not under {READ_P99_LIMIT_MS} ms"))
             }
-            _ => return Ok(()),
-        };
-        Err(BenchError::Cluster(format!(
-            "{miss}, at {:.0} reads a second with {:.1}% of steal time; use an idle machine or a \
-             faster disk",
-            self.reads_per_second,
-            self.host_steal_fraction * 100.0
-        )))
+            _ => None,
+        }
     }
 
     fn from_report(report: &Report) -> Self {
@@ -174,6 +188,7 @@ impl TrialResult {
             read_p99_ms: report.phases[0].read_p99_ms,
             read_failures: report.phases[0].read_failures,
             host_steal_fraction: report.host_steal_fraction,
+            is_void: report.is_void,
             apply_lag_bytes: average(|window| window.apply_lag_bytes as f64),
             images_per_second: average(|window| window.images_written as f64),
             is_saturated: average(|window| window.pushback_seconds) > 0.5,
@@ -186,14 +201,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn trial_fails_on_slow_or_failed_reads() {
-        let check = |read_p99_ms, read_failures| {
-            let result = TrialResult { read_p99_ms, read_failures, ..TrialResult::default() };
-            result.check_reads().map_err(|error| error.to_string())
-        };
-        assert_eq!(check(Some(3.9), 0), Ok(()));
-        assert!(check(Some(4.0), 0).unwrap_err().starts_with("read p99 was 4.0 ms"));
-        assert!(check(Some(1.0), 2).unwrap_err().starts_with("2 reads failed"));
+    fn disturbed_trial_has_warnings() {
+        let clean =
+            TrialResult { read_p99_ms: Some(3.9), is_saturated: true, ..Default::default() };
+        assert_eq!(clean.list_warnings(), [""; 0]);
+        for (result, expected) in [
+            (TrialResult { read_p99_ms: Some(4.0), ..clean }, "read p99 was 4.0 ms"),
+            (TrialResult { read_failures: 2, ..clean }, "2 reads failed"),
+            (TrialResult { host_steal_fraction: 0.02, is_void: true, ..clean }, "withheld 2.0%"),
+            (TrialResult { is_saturated: false, ..clean }, "did not saturate"),
+        ] {
+            let warnings = result.list_warnings();
+            assert!(matches!(&warnings[..], [text] if text.contains(expected)), "{warnings:?}");
+        }
     }
 
     #[test]

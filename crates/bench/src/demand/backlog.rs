@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surgepage_controller::replay::{CHAIN_LIMIT, STEADY_LAG_FRACTION};
+use surgepage_controller::replay::{CHAIN_LIMIT, STEADY_LAG_FRACTION, compute_quiet_wait_seconds};
 use surgepage_format::PAGE_SIZE;
 
 use super::popularity::Popularity;
@@ -57,8 +57,11 @@ impl Backlog {
             max_record_age.as_secs_f64(),
         );
         let estimate_steady_state = |phase: &Phase| {
-            let seconds =
-                (lag_bytes / (load_factor * phase.log_rate)).min(DUE_AGE_FRACTION * max_age);
+            let (bound_bytes, log_rate) =
+                (workload.max_apply_lag.as_u64() as f64, load_factor * phase.log_rate);
+            let quiet_seconds =
+                compute_quiet_wait_seconds(bound_bytes, log_rate, YOUNG_AGE_FRACTION * max_age);
+            let seconds = (lag_bytes / log_rate).min(DUE_AGE_FRACTION * max_age).min(quiet_seconds);
             Self::estimate_for_age(workload, phase, load_factor, seconds)
         };
         let Some(normal) =
@@ -77,7 +80,7 @@ impl Backlog {
         {
             return estimate_steady_state(phase);
         }
-        // Long chains remain, and the backlog of the normal load falls due during the burst.
+        // Long chains remain, and at most the normal load's whole backlog falls due in the burst.
         let chain_rate =
             get_skewed_rate(phase, load_factor) / get_chain_length(phase, phase.record_cost);
         let rewrites_per_second = (chain_rate

@@ -22,7 +22,7 @@ use surgepage_protocol::control::progress::ResourceLimit;
 
 use self::limits::LimitEstimator;
 pub use self::policy::interface::{CHAIN_LIMIT, ReplayPolicy};
-pub use self::policy::{PolicyError, parse_policy};
+pub use self::policy::{PolicyError, compute_quiet_wait_seconds, parse_policy};
 use self::sample::SampleHistory;
 pub use self::sample::{
     BACKLOG_POINT_COUNT, BacklogPoint, ReadWaitCounts, SLOW_READ_THRESHOLD, WorkerSample,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -14,6 +15,7 @@ use surgepage_config::{
     parse_host, write_text,
 };
 use surgepage_placement::choose_shard_count;
+use surgepage_protocol::duration::parse_duration;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId};
 
 use crate::arguments::{OutputArguments, check_node_settings};
@@ -51,6 +53,12 @@ pub struct Arguments {
     /// The memory limit of each page server
     #[arg(long, value_name = "SIZE", default_value = "8GiB")]
     memory_limit: ByteSize,
+    /// The bound on apply lag, which `plan` recommends [default: 105GB]
+    #[arg(long, value_name = "SIZE")]
+    max_apply_lag: Option<ByteSize>,
+    /// How far back page servers keep positions readable [default: 60s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    history: Option<Duration>,
     /// The absolute directory under which each machine keeps its nodes' data
     #[arg(long = "data-dir", value_name = "DIR", default_value = "/var/lib/surgepage", value_parser = parse_data_directory)]
     data_directory: String,
@@ -98,6 +106,8 @@ pub fn write_cluster(
 ) -> anyhow::Result<ClusterConfig> {
     let directory = &arguments.directory;
     let mut config = arguments.build_config();
+    config.max_apply_lag = arguments.max_apply_lag.unwrap_or(config.max_apply_lag);
+    config.history = arguments.history.unwrap_or(config.history);
     edit_config(&mut config);
     config.validate().map_err(UsageError)?;
     check_node_settings(&config)?;

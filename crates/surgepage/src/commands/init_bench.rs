@@ -27,6 +27,8 @@ const COORDINATOR_PORT: u16 = 7399;
   surgepage init-bench workloads/scale-out.toml --scale 0.02 --data-scale 0.02 --dir test \\
     --log-replicas log1,log2,log3 --page-servers page1,page2 --clients client1,client2 --no-archive")]
 #[command(mut_arg("memory_limit", |option| option.hide(true).conflicts_with("workload")))]
+#[command(mut_arg("max_apply_lag", |option| option.hide(true).conflicts_with("workload")))]
+#[command(mut_arg("history", |option| option.hide(true).conflicts_with("workload")))]
 pub struct Arguments {
     /// The workload file
     workload: PathBuf,

@@ -1,6 +1,7 @@
 //! `surgepage plan`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -9,9 +10,11 @@ use serde::Serialize;
 use surgepage_bench::{Options, Scales, Workload};
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_probe::{ProbeOptions, probe_machine};
+use surgepage_protocol::byte_size::format_bytes;
+use surgepage_protocol::duration::parse_duration;
 use surgepage_sizing::{
-    CostModel, Plan, SizingOptions, TrialResult, calibrate_model, compute_plan, format_bounds,
-    predict_load_factor, suggest_bounds,
+    CostModel, Plan, SizingOptions, TrialResult, calibrate_model, compute_plan, find_smallest_plan,
+    format_bounds, predict_load_factor, suggest_bounds,
 };
 
 use super::bench::convert_error;
@@ -42,6 +45,15 @@ pub struct Arguments {
     /// The most workers of a page server [default: half of this machine's cores]
     #[arg(long, value_name = "C", value_parser = value_parser!(u16).range(1..=256))]
     cores_per_server: Option<u16>,
+    /// The PostgreSQL read nodes, each of which receives the whole log
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    read_nodes: u32,
+    /// The speed of each node's network link, in Gbit/s
+    #[arg(long, value_name = "N", default_value_t = 25, value_parser = value_parser!(u32).range(1..))]
+    link_gbits: u32,
+    /// The cluster's `history` [default: 60s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    history: Option<Duration>,
     /// The bounds to compare, at full scale [default: around the workload's, and one for all its log]
     #[arg(long, value_name = "SIZE", value_delimiter = ',')]
     max_apply_lag: Vec<ByteSize>,
@@ -60,6 +72,9 @@ struct Output {
     #[serde(flatten)]
     plan: Plan,
     bounds: Vec<Plan>,
+    recommended: Plan,
+    init_options: String,
+    warnings: Vec<String>,
     max_bench_scale: Option<f64>,
     trial: TrialResult,
     #[serde(flatten)]
@@ -82,7 +97,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         copies: arguments.copies,
         max_cores_per_server: cores_per_server.into(),
         max_record_age: defaults.max_record_age.mul_f64(scales.time_scale),
-        history: defaults.history,
+        history: arguments.history.unwrap_or(defaults.history),
+        read_node_count: arguments.read_nodes,
+        link_bytes_per_second: f64::from(arguments.link_gbits) * 1e9 / 8.0,
         retention: ArchiveConfig::default().retention,
     };
     let trial_directory = tempfile::tempdir_in(data_directory)?;
@@ -116,21 +133,42 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let plan_bound = |max_apply_lag| {
         compute_plan(&Workload { max_apply_lag, ..workload.clone() }, &model, options)
     };
-    let bounds = bounds.into_iter().map(plan_bound).collect();
-    arguments.output.print(&Output { plan, bounds, max_bench_scale, trial, model }, format_output)
+    let bounds = Vec::from_iter(bounds.into_iter().map(plan_bound));
+    let recommended = find_smallest_plan(&bounds).unwrap_or(&plan).clone();
+    let init_options = format!(
+        "--cores-per-server {} --memory-limit {}MiB --max-apply-lag {}MB --history {}s",
+        recommended.page_server.cores,
+        recommended.page_server.memory_bytes.div_ceil(1 << 20),
+        recommended.max_apply_lag_bytes.div_ceil(1_000_000),
+        options.history.as_secs_f64().ceil()
+    );
+    let mut warnings = trial.list_warnings();
+    warnings.extend(plan.check_log_network());
+    let output =
+        Output { plan, bounds, recommended, init_options, warnings, max_bench_scale, trial, model };
+    arguments.output.print(&output, format_output)
 }
 
-fn format_output(Output { plan, bounds, max_bench_scale, trial, .. }: &Output) -> String {
+fn format_output(output: &Output) -> String {
+    let Output { plan, bounds, warnings, max_bench_scale, trial, .. } = output;
     let mut text = format!(
-        "The trial saved {:.1} MB/s beside {:.0} reads a second at a p99 of {:.1} ms{}.\n{plan}\n{}",
+        "The trial saved {:.1} MB/s beside {:.0} reads a second at a p99 of {:.1} ms.\n{plan}\n{}",
         trial.log_bytes_per_second / 1e6,
         trial.reads_per_second,
         trial.read_p99_ms.unwrap_or(0.0),
-        if trial.is_saturated { "" } else { " without saturating, so fewer servers may do" },
         format_bounds(bounds)
+    );
+    text += &format!(
+        "\n\nA max_apply_lag of {} needs the least hardware. For its {} page servers, give `init`:\n  {}",
+        format_bytes(output.recommended.max_apply_lag_bytes),
+        output.recommended.page_server_count,
+        output.init_options
     );
     if let Some(scale) = max_bench_scale {
         text += &format!("\n\n`bench` on this machine should hold up to --scale {scale:.3}.");
+    }
+    for warning in warnings {
+        text += &format!("\nWarning: {warning}.");
     }
     text
 }

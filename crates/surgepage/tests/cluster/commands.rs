@@ -121,6 +121,18 @@ fn certificates_create_links_the_files_of_added_and_moved_nodes() {
     }
 }
 
+#[test]
+fn init_takes_the_options_that_plan_prints() {
+    let directory = create_directory();
+    let nodes = ["--log-replicas=127.0.0.1", "--page-servers=127.0.0.2", "--no-archive"];
+    let arguments = ["init", "--dir", directory.path().to_str().unwrap()];
+    let options = ["--memory-limit=9000MiB", "--max-apply-lag=511060MB", "--history=3600s"];
+    run_command(&[&arguments[..], &nodes, &options].concat()).expect_success();
+    let config_path = directory.path().join("cluster.toml");
+    let config = surgepage_config::ClusterConfig::load(&config_path).unwrap();
+    assert_eq!((config.max_apply_lag.as_u64(), config.history.as_secs()), (511_060_000_000, 3600));
+}
+
 #[tokio::test]
 async fn init_writes_a_working_cluster_with_private_keys_for_each_host() {
     let directory = create_directory();

@@ -8,6 +8,7 @@ use surgepage_format::Position;
 
 use self::baseline::{AgePolicy, ConstantPolicy, WeightedPolicy};
 use self::feedback::FeedbackPolicy;
+pub use self::feedback::compute_quiet_wait_seconds;
 pub use self::interface::ReplayPolicy;
 use self::interface::{CHAIN_LIMIT, DISK_QUEUE_DELAY};
 use super::ReplayPlan;

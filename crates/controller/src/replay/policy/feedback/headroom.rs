@@ -100,13 +100,19 @@ impl HeadroomPacer {
     }
 }
 
+/// Returns how long a record waits between bursts, if no deadline comes first. It is infinite if
+/// `log_rate` is too high for any headroom.
+pub fn compute_quiet_wait_seconds(bound_bytes: f64, log_rate: f64, max_burst_seconds: f64) -> f64 {
+    let bound_seconds = bound_bytes / log_rate;
+    let busy_weight = normalize_to_range(max_burst_seconds / bound_seconds, BUSY_BOUND_COUNTS);
+    (QUIET_LAG_FRACTION * bound_seconds).max(MIN_WAIT_BURST_FRACTION * max_burst_seconds)
+        / (1.0 - busy_weight)
+}
+
 fn compute_quiet_page_rate(backlog: &Backlog, inputs: &HeadroomInputs) -> f64 {
-    let bound_seconds = backlog.bound_bytes / inputs.load.get_usual_rate();
-    let lag_seconds = (QUIET_LAG_FRACTION * bound_seconds)
-        .max(MIN_WAIT_BURST_FRACTION * inputs.max_burst_seconds);
-    let bound_count = inputs.max_burst_seconds / bound_seconds;
-    backlog.get_page_count() as f64 / lag_seconds
-        * (1.0 - normalize_to_range(bound_count, BUSY_BOUND_COUNTS))
+    let usual_rate = inputs.load.get_usual_rate();
+    backlog.get_page_count() as f64
+        / compute_quiet_wait_seconds(backlog.bound_bytes, usual_rate, inputs.max_burst_seconds)
 }
 
 /// Plans for a burst of the steady lag's size: the earlier pages that would fall due within it are

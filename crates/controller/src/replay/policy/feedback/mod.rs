@@ -21,6 +21,7 @@ use std::time::Duration;
 use self::age_limit::AgeLimit;
 use self::backlog::Backlog;
 use self::disk_budget::compute_disk_queue_delay;
+pub use self::headroom::compute_quiet_wait_seconds;
 use self::headroom::{HeadroomInputs, HeadroomPacer};
 use self::load::WriteLoad;
 use self::memory_forecast::MemoryForecast;
