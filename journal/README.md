@@ -48,6 +48,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 ## Replay, pushback and placement
 
 - [The control laws](design/control/control-laws.md)
+- [Keeping headroom](design/control/headroom.md)
 - [Replay by deadline](design/control/deadline-replay.md)
 - [The replay controller](design/control/replay-controller.md). **Superseded** by [deadline-replay.md](design/control/deadline-replay.md).
 - [Replay in an overrun, and a disk with a quota](design/control/overrun-control.md)

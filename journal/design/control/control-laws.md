@@ -28,7 +28,8 @@ pace = margin * max over the positions of (N / time until that position is due)
 ```
 
 The margin falls from 1.06 to 1 as the lag rises from 70 to 85%. In a long burst the lag settles at
-about 86% of the bound. The rest is slack for a failure.
+about 86% of the bound. The rest is slack for a failure. [Keeping headroom](headroom.md) adds the paces that no deadline requires:
+between bursts, at the start of one, and on a busy core.
 
 | Input | Effect |
 |---|---|
@@ -69,7 +70,7 @@ in each shortage. The space is free once the truncation has left `history`.
 
 The limit on replay capacity admits the highest rate at which no page passes 93% of the bound. It
 starts when replay cannot keep its pace and the burst cannot be absorbed: the backlog will outgrow
-memory, redo needs the whole core, or the predicted peak lag is 95%. Writers are then slowed early
+memory, redo needs the whole core, or the predicted peak lag is 95% (90% while writers wait). It ends once the backlog has halved. Writers are then slowed early
 and evenly, instead of being stopped at the bound. The rate is smoothed over 30% of the time until
 that lag, from 1 to 30 s, so a disk whose speed varies moves the lag first.
 
