@@ -165,6 +165,10 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     // From here on, no unacknowledged change of the previous primary can take effect.
     let version = StateVersion { primary, sequence: 0 };
     state_log::commit_first_state(context, version, &state, record).await?;
+    if snapshot.shutdown.is_some() && !state.replication_files.is_empty() {
+        // Otherwise `has_wal_of_earlier_epochs` could take that shutdown for the end of the WAL.
+        state_log::wait_for_recoverable_state(context).await?;
+    }
     durable_files.user_files.merge_cluster_files(store, &state.user_files).await?;
     install_replication_files(context, &state.replication_files).await?;
     *checked_digests = compute_digests(&state.user_files);

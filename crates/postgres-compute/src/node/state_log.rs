@@ -11,6 +11,7 @@ use surgepage_format::Position;
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres_preload::message::ServerPhase;
 use surgepage_protocol::WriterId;
+use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::metadata::{
     MAX_METADATA_SNAPSHOTS, MetadataSnapshot, SetMetadata,
 };
@@ -18,11 +19,12 @@ use tokio::sync::{Mutex, watch};
 
 use super::{NodeContext, archive_watcher};
 use crate::error::{ComputeError, Result, refuse};
-use crate::snapshot::{ChunkId, DurableState, LogRecord, LoggedState, StateVersion, list_chunks};
+use crate::snapshot::{
+    ChunkId, DurableState, LogRecord, LoggedState, MAX_SLOT_WAL_BYTES, StateVersion, list_chunks,
+};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// How much WAL before the oldest snapshot the log replicas keep for slots.
-const MAX_SLOT_WAL_BYTES: u64 = 1 << 30;
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct StateLog {
@@ -73,6 +75,34 @@ pub async fn commit_first_state(
         upload_state(context, &state).await?;
     }
     session_guard.commit_state(context, state).await
+}
+
+/// Waits until the archive or every log replica has the saved state, so that the first primary after
+/// any forced recovery knows of this one.
+pub async fn wait_for_recoverable_state(context: &NodeContext) -> Result<()> {
+    let (client, request) = (&context.client, &GetReplicaStatus {});
+    let leader = client.call_leader(request).await?;
+    let wait_for_replicas = async {
+        for replica in &client.get_config().log_replicas {
+            while !client.call_replica(replica.id, request).await.is_ok_and(|status| {
+                (status.last_term, status.last_index) >= (leader.last_term, leader.last_index)
+            }) {
+                tokio::time::sleep(REPLICA_POLL_INTERVAL).await;
+            }
+        }
+    };
+    let wait_for_archive = async {
+        tokio::time::sleep(RETRY_DELAY).await;
+        tracing::warn!("waiting until the archive or every log replica has recorded the takeover");
+        while let Err(error) = upload_saved_state(context).await {
+            tracing::warn!(%error, "cannot record the takeover in the archive; retrying");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    };
+    tokio::select! {
+        () = wait_for_replicas => Ok(()),
+        () = wait_for_archive => Ok(()),
+    }
 }
 
 /// Saves `state`, and adds its user files to the history if requested. After success, every later

@@ -27,6 +27,8 @@ use crate::error::Result;
 const MANIFEST_NAME: &str = "log-record";
 /// Log replicas keep the files of a shutdown only up to this many chunks.
 const MAX_SHUTDOWN_CHUNK_COUNT: usize = 256;
+/// How much WAL before the oldest snapshot the log replicas keep for slots.
+pub const MAX_SLOT_WAL_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LoggedState {
@@ -148,12 +150,18 @@ impl MetadataStore {
         snapshot: &Snapshot,
         consistent: Position,
     ) -> Result<MetadataSnapshot> {
-        let mut objects = Vec::new();
         let segment_start = snapshot.identity.get_segment_start(snapshot.redo_start);
-        if segment_start < self.log_start {
+        // A slot may need the segment in which the log starts, long after the snapshots have left it.
+        let first_segment = snapshot.identity.get_segment_start(self.log_start).min(segment_start);
+        let mut initial_wal = Vec::new();
+        if segment_start.bytes_since(first_segment) <= MAX_SLOT_WAL_BYTES {
             let mut names = self.list_names("initial-wal").await?;
-            names.retain(|&[start]| start >= segment_start.0);
-            objects.extend(names.iter().map(|fields| format_name("initial-wal", fields)));
+            names.retain(|&[start]| start >= first_segment.0);
+            initial_wal.extend(names.iter().map(|fields| format_name("initial-wal", fields)));
+        }
+        let mut objects = Vec::new();
+        if segment_start < self.log_start {
+            objects.append(&mut initial_wal);
         }
         let chunks = [&snapshot.files, &snapshot.user_files].into_iter().flat_map(list_chunks);
         objects.extend(chunks.map(format_chunk_name));
@@ -164,6 +172,7 @@ impl MetadataStore {
         if shutdown_objects.len() <= MAX_SHUTDOWN_CHUNK_COUNT {
             objects.extend(shutdown_objects);
         }
+        objects.extend(initial_wal);
         if objects.len() > MAX_METADATA_OBJECTS {
             tracing::warn!(count = objects.len(), "the snapshot has too many objects for the log");
             objects.truncate(MAX_METADATA_OBJECTS);

@@ -40,7 +40,7 @@ pub use file_set::{
 pub use listing::{FileKind, ListedFile, classify_path, list_files, list_node_files};
 pub use local_copy::{LocalCopy, LocalState};
 pub use local_objects::LocalObjects;
-pub use log_record::{LogRecord, LoggedState};
+pub use log_record::{LogRecord, LoggedState, MAX_SLOT_WAL_BYTES};
 pub use prepared_transactions::exclude_incomplete_prepared_transactions;
 use prepared_transactions::{capture_prepared_transactions, is_prepared_transaction};
 pub use recovery_wal::LocalWal;

@@ -3,18 +3,23 @@
 use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
 use surgepage_config::ArchiveConfig;
+use surgepage_local_cluster::NodeId;
 use surgepage_local_postgres::NodeProcess;
+use surgepage_protocol::ReplicaId;
 use tempfile::TempDir;
 
 use super::{
     check_restored_primary, promote_node, publish_snapshot, save_record_after, shut_down_node,
     write_random_file,
 };
-use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
+use crate::epochs::force_recovery;
+use crate::harness::{BINARY, Session, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 use crate::log_proxy::{Partition, ProxiedNode};
 
 /// A configuration of the cluster whose S3 service accepts connections and never replies.
@@ -91,6 +96,53 @@ fn takeovers_checkpoints_and_slots_need_no_archive() -> Result<()> {
 }
 
 #[test]
+fn slot_in_the_segment_of_the_import_needs_no_archive() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let first = database.start_node(&[LOGICAL_LEVEL])?;
+    first.endpoint.run_sql(
+        "create table t (n int); select pg_create_logical_replication_slot('s', 'test_decoding')",
+    )?;
+    // The replicas keep two snapshots.
+    for _ in 0..3 {
+        first.endpoint.run_sql("insert into t values (1); select pg_switch_wal()")?;
+        publish_snapshot(&first)?;
+    }
+    drop(first);
+    let archive = SilentArchive::new(&database)?;
+    let second = archive.start_node(&database, &[LOGICAL_LEVEL])?;
+    assert_eq!(second.endpoint.run_sql(CONSUME_CHANGES)?, "3");
+    Ok(())
+}
+
+#[test]
+fn successor_of_a_clean_shutdown_opens_only_if_any_forced_recovery_drops_its_slots() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut first = database.start_node(&[LOGICAL_LEVEL])?;
+    first.endpoint.run_sql("select pg_create_logical_replication_slot('s', 'test_decoding')")?;
+    shut_down_node(&mut first)?;
+    let archive = SilentArchive::new(&database)?;
+    let second = archive.start_node(&database, &["--read-node", LOGICAL_LEVEL])?;
+    let survivor = NodeId::LogReplica(ReplicaId(0));
+    database.cluster.kill(survivor);
+    std::thread::scope(|scope| {
+        let promotion = scope.spawn(|| promote_node(&database, &second));
+        let result = wait_until("the promotion waits or ends", || {
+            Ok(second.read_log().contains("has recorded the takeover") || promotion.is_finished())
+        });
+        let is_read_node = second.endpoint.run_sql("select pg_is_in_recovery()");
+        database.cluster.start(survivor)?;
+        assert_eq!(result.and(Ok(is_read_node?))?, "t");
+        promotion.join().unwrap()
+    })?;
+    drop(second);
+    force_recovery(&database)?;
+    database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
+    let third = database.start_node(&[LOGICAL_LEVEL])?;
+    assert_eq!(third.endpoint.run_sql("select count(*) from pg_replication_slots")?, "0");
+    Ok(())
+}
+
+#[test]
 fn start_has_unlogged_tables_only_if_the_shutdown_was_archived() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut first = database.start_node(&[])?;
@@ -122,6 +174,24 @@ fn upload_of_a_large_file_delays_no_checkpoint() -> Result<()> {
         .run_sql("select pg_create_physical_replication_slot('s', true); checkpoint")?;
     assert!(!reload.is_finished());
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: ALTER SYSTEM waits for the upload of another file")]
+fn upload_of_a_large_file_delays_no_other_save() {
+    let change_setting = || -> Result<bool> {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
+        publish_snapshot(&database.start_node(&[])?)?;
+        let archive = SilentArchive::new(&database)?;
+        let primary = archive.start_node(&database, &[])?;
+        write_random_file(&primary, "report.csv", 200_000)?;
+        let (mut session, (sender, receiver)) =
+            (Session::connect(&primary.endpoint)?, mpsc::channel());
+        std::thread::spawn(move || sender.send(session.run_sql("alter system set jit = off")));
+        receiver.recv_timeout(Duration::from_secs(10)).map_or(Ok(false), |rows| rows.map(|_| true))
+    };
+    let has_returned = change_setting().unwrap();
+    assert!(has_returned, "known issue: ALTER SYSTEM waits for the upload of another file");
 }
 
 #[test]
