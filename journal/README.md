@@ -126,6 +126,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A model's check of the changed tests, and of intermittent failures](reviews/changed-tests.md)
 - [Code review](reviews/code-review.md)
 - [A model review of the store's version 2 and the robustness fixes](reviews/second-model-review.md)
+- [A model's test of PostgreSQL's metadata on real processes](reviews/postgres-metadata-test.md)
 - [What deletes, trims or overwrites](reviews/deletions.md)
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [Open bugs and leads](reviews/open-bugs-and-leads.md)

@@ -71,4 +71,6 @@ its own directory before the fence, which a complete record makes unnecessary.
 - WAL of slots beyond the limits above. PostgreSQL opens without it, but `start` and `promote` report later.
 
 A forced recovery keeps the slots if the last primary that the archive or the surviving record knows had shut down cleanly. A primary that took over
-in an outage of the archive, and of which the survivor has nothing, is unknown to both.
+in an outage of the archive, and of which the survivor had nothing, was unknown to both, and a [test](../../reviews/postgres-metadata-test.md) showed that its slots were kept.
+So the successor of a clean shutdown with slots opens only once the archive or every replica has its record. One fault delays neither. Always dropping the slots
+would make subscribers resynchronize after a planned move of most replicas, and waiting for the archive alone would fail a start after one fault.
