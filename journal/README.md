@@ -64,6 +64,8 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 
 - [A writer's retries and sequence numbers](design/client/client-appends.md)
 - [How the client hides a failed copy, and what a read costs it](design/client/client-reads.md)
+- [The client's CPU time for a lone read](design/client/client-cpu.md)
+- [Why the hedge delay stays at 1.5 ms or more](design/client/hedge-delay.md)
 - [Balancing reads by replay pressure](design/client/read-balancing.md)
 - [Reads beyond capacity](design/client/read-overload.md)
 - [The epoch lease, and how addresses spread](design/client/epoch-lease-and-address-discovery.md)

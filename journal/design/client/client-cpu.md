@@ -1,0 +1,56 @@
+# The client's CPU time for a lone read
+
+## Problem
+
+At the rated load a request costs the clients 25 us, and the goal was 0.7 of that. The plan was a read path without a task,
+timer or allocation for each request, and with shared system calls. **The goal was missed, and the read path is unchanged.**
+
+## Method
+
+`measure_lone_reads` (an example of the client crate) reads over TLS from two one-core servers, with many clients on one
+polling thread, and checks a byte of every page. The 32-core VM had a load average of 70-120 and no hardware counters.
+Runs one after the other gave 15-25 us for the same binary, which resolves nothing. So all variants ran at the same time on
+one CPU, with 64 clients and 32 reads in flight. The builds had no LTO, and had tokio's `test-util`, which slows its clock.
+
+## Floor
+
+One profile, with 24 clients and 4 reads in flight:
+
+| Part | Share |
+|---|--:|
+| `send`, half of it the receiver's TCP code, which loopback runs on the sender's CPU | 44% |
+| `recv`, `epoll_wait` and the rest of the kernel | 13% |
+| AES-GCM and the frame's checksum | 10% |
+| tokio without timers, with the measurement's own polling | 10% |
+| The client crate | 5% |
+| The clock | 5% |
+| Timers | 3% |
+| The transport crate | 3% |
+| Copies, `malloc`, system call wrappers and the rest | 7% |
+
+The first three are 67%. So 0.7 needs nearly all other code to cost nothing, or fewer messages.
+
+## Levers
+
+CPU time relative to the unchanged code, as the median (range) of 7 runs and then of 9. From the second row on, each includes those above it.
+
+| Variant | First series | Second series | Verdict |
+|---|---|---|---|
+| The same binary again | 1.00 (0.91-1.02) | 1.01 (0.97-1.04) | The noise |
+| A connection's address and silence checks on a task of their own | 0.99 (0.94-1.05) | 0.99 (0.95-1.03) | Within the noise; dropped |
+| The coarse clock in the transport's certificate check | 0.97 (0.94-1.05) | 0.97 (0.94-1.01) | About 2%; not part of this change |
+| A spare receive buffer is reused from its start | 0.98 (0.96-1.02) | 0.97 (0.91-1.02) | No gain |
+| No timer at all, which breaks hedges and timeouts | 0.95 (0.92-1.02) | 0.95 (0.91-0.98) | About 2%, the bound for any shared timer |
+
+Not built:
+
+- **A timer for each client.** It needs the same two locks for each read as tokio's, and wakes once a millisecond.
+- **Shared sends.** At the rated load a connection carries 325 requests a second, so two share a message only after a wait
+  of 3 ms. Requests that do meet on a connection already share one: 64 in flight cost 3.2 us each.
+- **`io_uring`.** It gained nothing in C ([socket-cpu.md](../store/socket-cpu.md)), and entering the kernel is under 3% here.
+
+## Wrong guesses
+
+- The library was thought to spend a task and allocations on each read. A single read runs on its caller's task, and all
+  of `malloc`, copies and zeroing is 1.3%.
+- Sampling at 20 kHz, to compare shares instead of times, more than doubled the cost of a read on this VM.
