@@ -54,6 +54,8 @@ pub struct Subscription {
     /// Its `start` is the end of the last range returned.
     request: Subscribe,
     lineage: Lineage,
+    /// Whether `lineage` is from a replica that had saved the log up to `request.start`.
+    is_lineage_current: bool,
     replica_index: usize,
     connection: Option<Connection>,
     /// The attempts to subscribe, by replica index. One that exceeds [`SILENCE_TIMEOUT`] continues
@@ -86,6 +88,7 @@ impl Client {
             request: Subscribe { start, shards: None, ..Subscribe::default() },
             replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
             lineage: Lineage::default(),
+            is_lineage_current: false,
             connection: None,
             connection_attempts: BTreeMap::new(),
             silence_check: None,
@@ -252,6 +255,15 @@ impl Subscription {
                 // A new connection checks the epoch and the origin.
                 return Err(ServiceError::unavailable("the replica has begun a new epoch").into());
             }
+            // A replica that lags accepts any start in its last term, which may have ended earlier.
+            let start = self.request.start;
+            if self.is_lineage_current
+                && let Some(origin) = self.lineage.find_origin(start)
+                && !lineage.contains_history(start, origin)
+            {
+                let reason = format!("position {start} has another origin");
+                return Err(ServiceError::unavailable(reason).into());
+            }
             self.lineage = lineage;
             frame = connection.reader.read_frame().await?;
         }
@@ -267,6 +279,7 @@ impl Subscription {
             .into());
         }
         self.request.start = header.end;
+        self.is_lineage_current |= header.saved >= header.start;
         if self.partial_entries.is_empty() && !(RecordsFrame { header, entries }).is_partial() {
             return Ok(Some(SavedRange { header, entries: frame.body.slice_ref(entries) }));
         }

@@ -7,6 +7,7 @@ use surgepage_client::{Position, ServiceError};
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::WHOLE_REQUEST;
+use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use tokio::time::{sleep, timeout};
 
@@ -149,4 +150,35 @@ async fn partial_frames_are_joined_once_across_a_lost_connection() {
         }
     };
     assert_eq!(cluster.run_with(scenario, handle_request).await, b"abcdef"[..]);
+}
+
+#[tokio::test]
+async fn later_lineage_never_changes_the_origin_of_records_that_were_read() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe(Position(0));
+    let epoch = cluster.shard_map.lock().unwrap().epoch;
+    let mut is_first_request = true;
+    let handle_request = |request: Request| {
+        let (request_id, mut lineage) = (request.frame.request_id, Lineage::default());
+        if !std::mem::take(&mut is_first_request) {
+            let error = Err(ServiceError::Fenced { reason: "another history".to_owned() });
+            request.sender.send(|output| Subscribe::encode_reply(output, request_id, &error));
+            return;
+        }
+        // The second term starts inside the first frame.
+        for (term, term_start, start) in [(1, Position(0), Position(0)), (2, Position(50), SAVED)] {
+            lineage.start_term(term_start, Origin { epoch, term });
+            let end = start + SAVED.0;
+            let header = RecordsHeader { start, end, saved: end, ..Default::default() };
+            request.sender.send(|output| {
+                Subscribe::encode_reply(output, request_id, &Ok(lineage.clone()));
+                RecordsFrame { header, entries: &[] }.encode(output, request_id)
+            });
+        }
+    };
+    let scenario = async {
+        assert_eq!(subscription.read_range().await.unwrap().header.end, SAVED);
+        subscription.read_range().await
+    };
+    assert!(!cluster.run_with(scenario, handle_request).await.unwrap_err().is_retryable());
 }

@@ -226,6 +226,16 @@ impl LogFollower {
                 let reason = "the store's initial pages are those of another log".to_owned();
                 message = SubscriptionMessage::Reply(Err(ServiceError::Fenced { reason }));
             }
+            // A replica that lags accepts any start in its last term, and may then learn that the
+            // term had ended earlier. The next subscription lets a replica decide.
+            if let SubscriptionMessage::Reply(Ok(lineage)) = &message
+                && role == SourceRole::Primary
+                && let Some(origin) = state.find_received_origin()
+                && !lineage.contains_history(state.get_received_position(), origin)
+            {
+                let error = ServiceError::unavailable("the received position has another origin");
+                message = SubscriptionMessage::Reply(Err(error));
+            }
             let is_finished = match &mut message {
                 SubscriptionMessage::Reply(Ok(lineage))
                     if role == SourceRole::Primary && *lineage != state.log.lineage =>

@@ -166,3 +166,36 @@ fn skipped_position_takes_its_origin_only_from_a_replica_that_has_saved_it() {
         assert_eq!(run_worker(&mut worker).unwrap().2.origin, expected_origin);
     }
 }
+
+/// Returns the lineage of epoch 7 that has `terms`, each with its start.
+fn build_lineage(terms: &[(u64, u64)]) -> Lineage {
+    let mut lineage = Lineage::default();
+    for &(start, term) in terms {
+        lineage.start_term(Position(start), Origin { epoch: 7, term });
+    }
+    lineage
+}
+
+#[test]
+fn later_lineage_of_a_subscription_never_changes_the_origin_of_received_records() {
+    for (term_start, is_refused) in [(SAVED.0 - 1, true), (SAVED.0, false)] {
+        let mut worker = create_worker();
+        let (source, id, request) = run_worker(&mut worker).unwrap();
+        let shard_set_digest = request.shards.unwrap().compute_digest();
+        let (start, end, saved) = (SAVED, SAVED, SAVED);
+        let header = RecordsHeader { start, end, saved, shard_set_digest, ..Default::default() };
+        for message in [
+            SubscriptionMessage::Reply(Ok(build_lineage(&[(0, 1)]))),
+            SubscriptionMessage::Records(header, Bytes::new()),
+            SubscriptionMessage::Reply(Ok(build_lineage(&[(0, 1), (term_start, 2)]))),
+        ] {
+            worker.handle_log_event(source, LogEvent::Message(id, message));
+        }
+        let mut subscription = run_worker(&mut worker);
+        if !is_refused {
+            worker.handle_log_event(source, LogEvent::Failed("the replica has stopped".to_owned()));
+            subscription = run_worker(&mut worker);
+        }
+        assert_eq!(subscription.unwrap().2.origin, Some(Origin { epoch: 7, term: 1 }));
+    }
+}
