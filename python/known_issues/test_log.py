@@ -8,7 +8,7 @@ from typing import Any
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, Node, wait_until
 
-from surgepage import Batch
+from surgepage import Batch, SurgepageError
 
 
 @known_issue
@@ -62,3 +62,38 @@ def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start(
 
         status = wait_until("log replica 0 has checked the new archive", find_archive_status)
         check_promise(bool(status.get("archive_id")), f"nothing is uploaded: {status}")
+
+
+@known_issue
+def test_server_without_the_log_serves_no_record_that_older_log_disks_have_lost() -> None:
+    cluster = Cluster(replica_count=3, server_count=1, copies=1)
+    # The archive would show the loss.
+    cluster.config_path.write_text(cluster.config_path.read_text().replace('"200ms"', '"1h"'))
+    with cluster:
+        (server,), page_id = cluster.servers, (1, 0)
+        cluster.append_batch(Batch().write(page_id, 0, b"kept"))
+        for node in cluster.replicas:
+            node.stop_process()
+            shutil.copytree(node.data_directory, node.data_directory.with_suffix(".older"))
+        for node in cluster.replicas:
+            node.start_process()
+        lost_end = cluster.append_batch(Batch().write(page_id, 0, b"lost"))
+        assert (cluster.client.get_page(page_id, lost_end) or b"").startswith(b"lost")
+        for node in [server, *cluster.replicas]:
+            node.stop_process()
+        cluster.remove_marks()
+        for node in cluster.replicas:
+            shutil.rmtree(node.data_directory)
+            node.data_directory.with_suffix(".older").rename(node.data_directory)
+            node.start_process()
+        assert cluster.append_batch(Batch().write(page_id, 0, b"next")) == lost_end
+        # With these ports, the page server reaches no replica.
+        isolated_path = cluster.config_path.with_name("isolated.toml")
+        isolated_path.write_text(cluster.config_path.read_text().replace(":3140", ":3141"))
+        server.arguments[2] = f"--cluster={isolated_path}"
+        server.start_process()
+        try:
+            text = (cluster.create_client(30).get_page(page_id, lost_end) or b"")[:4]
+        except SurgepageError:
+            return
+        check_promise(text == b"next", f"the page at position {lost_end} starts with {text!r}")
