@@ -8,7 +8,8 @@ All results are model-labelled. Each node had its own directory and `cluster.tom
 
 | Trigger | Effect | Cause | State |
 |---|---|---|---|
-| Every log disk returns as a snapshot while the page servers are down. They start while a replica that lacks the new term restarts. | **About 50 of 60 pages were wrong** in 3 of 9 runs, and `status` succeeded in two of those. | That replica's last term covers every later position, so it accepts the subscription. The worker then stored the next lineage without a comparison. | Fixed in 5957080d, in clients too. All 36 later runs refused the reads. |
+| Every log disk returns as a snapshot while the page servers are down. They start while a replica that lacks the new term restarts. | **About 50 of 60 pages were wrong** in 3 of 9 runs, and `status` succeeded in two of those. | That replica's last term covers every later position, so it accepts the subscription. The worker then stored the next lineage without a comparison. | Fixed in 5957080d, in clients too. All 36 later runs refused the reads after 5 s. |
+| The same, but a client reads at once, or the page server reaches no replica. | **Wrong pages until the worker is refused**, in 35 of 36 runs after that fix. | A read names only its epoch, and a worker serves before a current replica has checked its origin. | A known issue |
 | After `saved_records_lost`, the current disks are put back one at a time, as the message allowed. | **The leader truncated each of them**, until no disk had the records. | A follower protects only entries that it knows to be committed, and a restart forgets that for the last term. | Fixed in 75c0c44a |
 | In the same state, only some current disks are back for `log force-recover`. | It called the shorter log the longest, and had the page servers emptied. | It ranked by term, and the older disks had elected a leader. | Fixed in 75c0c44a |
 | Every log disk is empty, and no log is archived or trimmed. | `log force-recover` had the last copies emptied, and then could not finish. | An empty log counted as a complete one. | Fixed in 75c0c44a |
@@ -16,7 +17,7 @@ All results are model-labelled. Each node had its own directory and `cluster.tom
 | The owner of an epoch that 0.2.0 began by a forced recovery is missing at the first start of 0.3.0. | The archive ended at that recovery: at 4 kB of 123 MB. No object was deleted. | `ArchiveLineage::advance` takes the recovery for a new one, and stores its position as `unnamed_end`. | A known issue |
 | All three replicas have moved, and a page server restarts on an empty directory with its old `cluster.toml`. | It never finds the log. | The manual did not say to distribute the file. | It does now |
 
-Each of the first six passed without its trigger, and each fix was run against its script. The first showed only as a needless demand to empty a
+Each of the first seven passed without its trigger, and each fix was run against its script. The first showed only as a needless demand to empty a
 page server, in a run that passed.
 
 ## Random faults under load
@@ -51,7 +52,6 @@ two had a gap in the test's own record, and in one a SIGHUP of unknown origin en
 - `log force-recover` of 0.2.0 does not see the segments of 0.3.0. It had page servers emptied and began an epoch, which the archive then refused. The replicas could refuse its request.
 - A leader of 0.2.0 answers `log replace-replica` with "no method", which names no next step.
 - Not run: if no page server, writer or archive shows a loss, a restarted replica with the current disk cannot show it either, and is truncated.
-- Not run: until a lagging replica learns the new term, a worker with lost records may answer reads at positions that it has received.
 
 ## Not tested
 
