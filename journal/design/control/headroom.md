@@ -95,7 +95,10 @@ One run each, with four times as many runnable threads as cores, so that only th
 | Pushback | None | 1.0 s, with a read p99 of up to 243 ms. Not traced. |
 | `month-end.toml --time-scale 0.015`: images in the burst, and pushback | 422,700; 6.2 s | 448,300; none |
 
-The runs of the new law had it before the last two changes to slack.
+Those runs of the new law had it before the last two changes to slack. With them, on a quieter machine, `three-bursts.toml` had no
+pushback, and 6,100, 15,900 and 14,800 images in its bursts. `pulse.toml --scale 0.02 --time-scale 0.04` had no pushback with either
+build, in one void run each. Slack lowered its peak lag from 90 to 71%, for 7% more images. The read p99 of its two phases was 4.5 and 2.3 ms,
+against 3.4 and 2.6.
 
 ## Two bugs of the limits
 
@@ -107,6 +110,7 @@ and a rate of 0 seeds nothing. Whether the two sightings on real processes had t
 **Replay stayed above a small disk quota.** Its limit started halfway between the achieved rate and the pace, with a floor of 70%. In a heavy
 overload the floor was above the quota, and the limit gave up. At quotas of 700 and 1,200 images a second, 2.0 and 1.7% of reads were late.
 Starting from 90% of the achieved rate, they are 0.4 and 0.5%. Each probe past the quota still makes about one second slow.
+This may be why a long overload on a real disk made reads slow, but no run on a disk has confirmed it.
 
 ## Wrong guesses
 
