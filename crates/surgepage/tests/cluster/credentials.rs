@@ -112,8 +112,8 @@ async fn node_cannot_speak_for_another_node() {
         matches!(reply, Err(TransportError::Service(ServiceError::PermissionDenied { .. }))),
         "{reply:?}"
     );
-    // The sender 2, its incarnation, term and trust, and an acknowledgement of index 0.
-    let frame = build_frame(FrameKind::Replication, &[2, 0, 0, 2, 3, 0, 1]);
+    // The sender 2, its incarnation, term and trust, an acknowledgement of index 0, and two proofs.
+    let frame = build_frame(FrameKind::Replication, &[2, 0, 0, 2, 3, 0, 1, 0, 0, 0, 0, 0, 0]);
     let mut connection = open_connection(&build_config(&cluster, "log-replica-1"), leader).await;
     let error = send_bytes(&mut connection, &frame).await;
     assert!(matches!(error, Some(ServiceError::PermissionDenied { .. })), "{error:?}");

@@ -157,7 +157,9 @@ impl LogCluster {
     pub async fn assert_replica_holds(&self, id: ReplicaId, expected_batches: &[SavedBatch]) {
         let end = expected_batches.last().unwrap().end;
         self.wait_for_status(id, "has caught up", |status| {
-            !status.is_recovering && status.saved >= end
+            let is_archive_checked =
+                status.problems.iter().all(|problem| problem.kind != "archive_unverified");
+            !status.is_recovering && is_archive_checked && status.saved >= end
         })
         .await;
         let mut connection = self.connect_to_replica(id).await;

@@ -325,6 +325,8 @@ fn trimmed_log_outlasts_the_archive_and_every_directory() -> Result<()> {
     let primary = database.start_node(&[])?;
     check_node(&primary)?;
     assert_eq!(primary.endpoint.run_sql("select slot_name from pg_replication_slots")?, "s");
+    // The new archive restores no position before its last shard's first snapshot.
+    wait_until_restorable(&database, save_record_after(&primary, "")?)?;
     publish_snapshot(&primary)?;
     check_restored_primary(&database, save_record_after(&primary, "")?, check_node)
 }
