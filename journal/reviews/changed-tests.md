@@ -73,6 +73,29 @@ These verdicts replace the earlier ones on this page.
 | 90617ba | New writers every 5 s until the leader hands over | **Accepted.** A leader that is short of CPU ignores reports by design. A test in simulated time requires a handover after the first reports, and `lone_writer_that_cannot_reach_the_leader_appends_through_a_follower` requires writes without one. |
 | de88a3c | Stream tests avoid `pg_basebackup --slot` | **Accepted while that bug is open.** They follow the manual, and its expected-failure test forces the race that they only met by chance. |
 
+## Changes after 0.2.0
+
+The same model read the changes of other models to these tests. The verdicts come from reading.
+
+| Change | Verdict |
+|---|---|
+| The store's random histories accept `Unreadable` after a checksum mismatch | The behavior changed with a fix: replay now suspends for 30 s, and such a read is refused. No wrong page passes. Stricter without injected errors, where `Unreadable` was accepted. Two new tests require that no page is lost, and that the delay ends. |
+| The simulator allows 45 s more to settle | Only for a server that is behind with unrepaired damage, which is that same delay. The seeds are the same, and must reach three more paths. |
+| Two PostgreSQL tests confirm the primary's lease through a file | As strict for their subjects, an invisible commit and a retained page. They must query a primary that cannot reach the log, which the lease now forbids. `replaced_primary_answers_no_query_although_the_archive_knows_no_successor` does not use the file. |
+| The consensus tests have no epoch lease | As strict. They time consensus, and their limits are unchanged. |
+| `step_settles_at_85_percent_of_the_bound_and_drains_afterwards` gives reads 15% of the core, not 30% | **Narrower.** A busier core now keeps slack by design, and a new test covers its slowdown. No test says where the old load settles. The test of a disk's quota is stricter, with three quotas. |
+| Older disks with a late page server; a witness on a missing mount; replaced page servers; zeros after an import | Stricter. Each expected failure became a test that names the refusal. The witness's test now uses a really read-only directory. |
+| The tests of `archive claim` and of moves without a log entry are deleted | Those mechanisms are gone. By their names, new tests cover copies, former addresses and moves in turn and at once. **They were not compared case by case.** |
+| Expected failures for an emptied table without statistics, and for a store of 0.1.0 that was rebuilt from a foreign one | **Deleted without a fix**, as undetectable. Both behaviors remain, and no test shows them. |
+| `ALTER SYSTEM` in an archive outage, and lost SLRU segments | The set-ups changed, because the log now holds small metadata. |
+| The log fixtures of 0.1.0 get a `location.toml` | The same model's own change, so it is unchecked. No assertion changed, and `stored_data_of_0_1_0_opens` has no such file. |
+
+Three failures of loaded runs were errors in tests. That model fixed them, and changed no assertion.
+
+- `node_cannot_speak_for_another_node` built a message without the proofs that are now required. A replica must decode a message to learn its sender, so it refused this one as invalid.
+- `trimmed_log_outlasts_the_archive_and_every_directory` chose its position before the new archive had a snapshot of every shard. It now waits for that.
+- `assert_replica_holds` subscribed at a restarted follower that had not checked the archive yet. It now waits for that check.
+
 ## Intermittent failures
 
 `append_until_log_is_trimmed` once exceeded its 60 s on a host with four runnable threads for each core, while apply lag limited its writer to under 1 MB/s.
