@@ -96,6 +96,9 @@ Three failures of loaded runs were errors in tests. That model fixed them, and c
 - `trimmed_log_outlasts_the_archive_and_every_directory` chose its position before the new archive had a snapshot of every shard. It now waits for that.
 - `assert_replica_holds` subscribed at a restarted follower that had not checked the archive yet. It now waits for that check.
 
+`untrimmed_log_outlasts_the_archive_and_every_directory` failed once, because a start succeeded without `end-stream`. That is right if the primary has logged its first snapshot
+before it is killed. The test now reads the log's record and requires the matching outcome, and a second test waits for the snapshot. No other model has checked this change.
+
 ## Intermittent failures
 
 `append_until_log_is_trimmed` once exceeded its 60 s on a host with four runnable threads for each core, while apply lag limited its writer to under 1 MB/s.

@@ -10,6 +10,7 @@ use surgepage_format::Position;
 use surgepage_local_cluster::NodeId;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
+use surgepage_protocol::control::metadata::GetMetadata;
 
 use super::slru_segments::UnreachableObject;
 use super::{
@@ -280,12 +281,37 @@ fn first_primary_starts_after_the_loss_of_the_archive() -> Result<()> {
 
 #[test]
 fn untrimmed_log_outlasts_the_archive_and_every_directory() -> Result<()> {
+    check_start_from_untrimmed_log(false)
+}
+
+#[test]
+fn untrimmed_log_that_names_a_snapshot_needs_no_end_of_a_stream() -> Result<()> {
+    check_start_from_untrimmed_log(true)
+}
+
+fn check_start_from_untrimmed_log(waits_for_snapshot: bool) -> Result<()> {
     let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
     block_replica_copies(&database)?;
-    database.start_node(&[])?.endpoint.run_sql("create table t as select 7")?;
+    let client = database.cluster.create_client()?.with_timeout(TIMEOUT);
+    let has_logged_snapshot = || {
+        let record = database.runtime.block_on(client.call_leader(&GetMetadata {}))?;
+        Ok(record.is_some_and(|record| !record.snapshots.is_empty()))
+    };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create table t as select 7")?;
+    // Otherwise the primary usually ends before its first snapshot.
+    if waits_for_snapshot {
+        wait_until("the log names a snapshot", has_logged_snapshot)?;
+    }
+    drop(primary);
     lose_archive(&database)?;
     create_archive(&database)?;
     assert_error_contains(database.start_node(&[]), "--accept-outdated-metadata");
+    if has_logged_snapshot()? {
+        let primary = database.start_node(&["--accept-outdated-metadata"])?;
+        assert_eq!(primary.endpoint.run_sql("table t")?, "7");
+        return Ok(());
+    }
     // Nothing tells the WAL of a compute node from that of an interrupted stream.
     assert_error_contains(database.start_node(&["--accept-outdated-metadata"]), "end-stream");
     run_cluster_command(&database, &["postgres", "end-stream", "--accept-loss"])?;
