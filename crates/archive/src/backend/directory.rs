@@ -85,6 +85,9 @@ pub fn write_file(
     write_direct(staged.as_file(), 0, bytes)?;
     staged.as_file().set_len(bytes.len() as u64)?;
     staged.as_file().sync_all()?;
+    // `root` may have been replaced during the write. A subdirectory in a new, empty `root` would
+    // make it look like an archive that has lost its identity.
+    fs::metadata(staged.path())?;
     let directory = destination.parent().unwrap_or(root);
     create_subdirectory(root, directory)?;
     let persisted = match mode {
