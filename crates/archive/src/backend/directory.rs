@@ -85,9 +85,6 @@ pub fn write_file(
     write_direct(staged.as_file(), 0, bytes)?;
     staged.as_file().set_len(bytes.len() as u64)?;
     staged.as_file().sync_all()?;
-    // `root` may have been replaced during the write. A subdirectory in a new, empty `root` would
-    // make it look like an archive that has lost its identity.
-    fs::metadata(staged.path())?;
     let directory = destination.parent().unwrap_or(root);
     create_subdirectory(root, directory)?;
     let persisted = match mode {
@@ -126,6 +123,13 @@ pub fn sync_directory(root: &Path, directory: &Path) -> io::Result<()> {
     let timestamps = Timestamps { last_access: now, last_modification: now };
     rustix::fs::futimens(File::open(directory)?, &timestamps)?;
     sync_ancestors(root, directory)
+}
+
+/// Returns whether there is an object at any depth under `path`.
+pub fn holds_object(root: &Path, path: &ObjectPath) -> io::Result<bool> {
+    let (objects, directories) = list_entries(root, path, None)?;
+    let check_directory = |is_found, path| Ok(is_found || holds_object(root, path)?);
+    directories.iter().try_fold(!objects.is_empty(), check_directory)
 }
 
 /// Returns the objects and the directories that are directly under `path` and sort after `offset`.

@@ -130,19 +130,27 @@ impl Backend {
     /// Returns whether the root holds log, snapshots or owners, with or without an identity.
     /// It fails on a store without conditional writes.
     pub async fn has_archive_directory(&self) -> Result<bool, ArchiveError> {
-        if self.directory.is_none() {
-            // Some servers create a bucket at its first write, and cannot list it before.
-            let path = Path::from(STAGING_DIRECTORY).join(uuid::Uuid::new_v4().to_string());
-            self.put(&path, Vec::new(), PutMode::Overwrite).await?;
-            let ignores_condition = self.put(&path, Vec::new(), PutMode::Create).await;
-            let deletion = self.delete(&path).await;
-            if ignores_condition? {
-                return Err(ArchiveError::Invalid("the object store ignores If-None-Match, so it cannot enforce the archive's owner".to_owned()));
-            }
-            deletion?;
-        }
-        let directories = self.request_subdirectories(&Path::default()).await?;
         let names = [LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY];
+        if let Some(root) = self.directory.clone() {
+            // An upload to a replaced archive can leave empty directories in its successor.
+            let check_directory = move |is_found, name: &str| {
+                let result = directory::holds_object(&root, &name.into());
+                Ok(is_found || result.map_err(ArchiveError::for_file(&root.join(name)))?)
+            };
+            return run_blocking(move || names.into_iter().try_fold(false, check_directory)).await;
+        }
+        // Some servers create a bucket at its first write, and cannot list it before.
+        let path = Path::from(STAGING_DIRECTORY).join(uuid::Uuid::new_v4().to_string());
+        self.put(&path, Vec::new(), PutMode::Overwrite).await?;
+        let ignores_condition = self.put(&path, Vec::new(), PutMode::Create).await;
+        let deletion = self.delete(&path).await;
+        if ignores_condition? {
+            let reason =
+                "the object store ignores If-None-Match, so it cannot enforce the archive's owner";
+            return Err(ArchiveError::Invalid(reason.to_owned()));
+        }
+        deletion?;
+        let directories = self.request_subdirectories(&Path::default()).await?;
         Ok(directories.iter().any(|directory| names.contains(&directory.as_ref())))
     }
 

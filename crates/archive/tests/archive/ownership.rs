@@ -146,3 +146,16 @@ async fn header_tells_whether_a_segment_holds_the_same_batches() -> Result<()> {
     assert_eq!(archive.find_mismatched_segments(expected.collect()).await?, [segments[1]]);
     Ok(())
 }
+
+#[tokio::test]
+async fn empty_directories_of_a_late_upload_do_not_block_a_new_archive() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    let (root, start) = (fixture.directory.path().join("archive"), fixture.get_position(0));
+    fs::remove_dir_all(&root)?;
+    let segment_directory = root.join("log/000000000");
+    fs::create_dir_all(&segment_directory)?;
+    fs::write(segment_directory.join("segment"), [])?;
+    assert_error(Archive::create_at(&fixture.config, start).await, "identity is missing");
+    fs::remove_file(segment_directory.join("segment"))?;
+    Ok(Archive::create_at(&fixture.config, start).await?)
+}
