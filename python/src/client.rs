@@ -1,17 +1,17 @@
-//! Reads, leases, status and subscriptions.
+//! Reads, leases and status.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Position, SavedBatch};
-use tokio::sync::Mutex;
+use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Position};
 
 use crate::batch::PageTuple;
 use crate::error::create_error;
 use crate::runtime::{BlockingRuntime, ProcessLocal, convert_seconds};
-use crate::writer::{Appended, Writer};
+use crate::subscription::Subscription;
+use crate::writer::Writer;
 
 /// How long the constructor tries to connect.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -146,11 +146,7 @@ impl Client {
 
     fn subscribe(&self, start: u64) -> PyResult<Subscription> {
         let (client, runtime) = self.for_reads.get()?;
-        Ok(Subscription(ProcessLocal::new((
-            BatchReader { subscription: client.subscribe(Position(start)), next_batch: None }
-                .into(),
-            runtime.clone(),
-        ))))
+        Ok(Subscription::new(client.subscribe(Position(start)), runtime.clone()))
     }
 }
 
@@ -177,36 +173,5 @@ impl Client {
                 client.read_at_saved_position(move |position| read(client, position))
             }),
         }
-    }
-}
-
-#[pyclass(module = "surgepage", frozen)]
-pub struct Subscription(ProcessLocal<(Mutex<BatchReader>, BlockingRuntime)>);
-
-struct BatchReader {
-    subscription: surgepage_client::Subscription,
-    /// The batch of a call that a signal interrupted.
-    next_batch: Option<SavedBatch>,
-}
-
-#[pymethods]
-impl Subscription {
-    fn __iter__(subscription: PyRef<'_, Self>) -> PyRef<'_, Self> {
-        subscription
-    }
-
-    fn __next__<'py>(&self, py: Python<'py>) -> PyResult<(Appended, Bound<'py, PyBytes>)> {
-        let (reader, runtime) = self.0.get()?;
-        let mut reader = runtime.wait_for(py, async {
-            let mut reader = reader.lock().await;
-            if reader.next_batch.is_none() {
-                reader.next_batch = Some(reader.subscription.read_batch().await?);
-            }
-            Ok(reader)
-        })?;
-        // A handler that raised just after the return would discard the batch.
-        py.check_signals()?;
-        let batch = reader.next_batch.take().expect("next_batch was just set");
-        Ok((Appended { start: batch.start.0, end: batch.end.0 }, PyBytes::new(py, &batch.records)))
     }
 }

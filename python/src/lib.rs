@@ -4,6 +4,7 @@ mod batch;
 mod client;
 mod error;
 mod runtime;
+mod subscription;
 mod writer;
 
 #[pyo3::pymodule]
@@ -11,7 +12,9 @@ mod _native {
     #[pymodule_export]
     use crate::batch::{Batch, list_entries};
     #[pymodule_export]
-    use crate::client::{Client, Subscription};
+    use crate::client::Client;
+    #[pymodule_export]
+    use crate::subscription::Subscription;
     #[pymodule_export]
     use crate::writer::{Appended, PendingAppend, Writer};
 

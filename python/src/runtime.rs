@@ -84,9 +84,24 @@ impl BlockingRuntime {
             let step = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
             match py.detach(|| self.0.block_on(step)) {
                 Ok(result) => return result.map_err(convert_error),
-                Err(_) => py.check_signals()?,
+                Err(_) => py.check_signals().and_then(|()| check_event_loop(py))?,
             }
         }
+    }
+}
+
+/// Fails in a thread of `asyncio.to_thread` whose event loop has ended. No caller can receive the
+/// result, and `asyncio.run` waits for that thread. Python has no public way to detect this.
+fn check_event_loop(py: Python<'_>) -> PyResult<()> {
+    let thread = py.import("threading")?.call_method0("current_thread")?;
+    let has_loop_ended = || -> PyResult<bool> {
+        let executor = thread.getattr("_args")?.get_item(0)?.call0()?;
+        Ok(executor.getattr("_thread_name_prefix")?.eq("asyncio")?
+            && executor.getattr("_shutdown")?.is_truthy()?)
+    };
+    match has_loop_ended() {
+        Ok(true) => Err(PyRuntimeError::new_err("the event loop of this thread has ended")),
+        _ => Ok(()),
     }
 }
 

@@ -70,10 +70,15 @@ class Client:
 
 @final
 class Subscription:
-    """An endless iterator over saved batches, each with its positions and encoded records."""
+    """An iterator over saved batches, each with its positions and encoded records."""
 
     def __iter__(self) -> Self: ...
     def __next__(self) -> tuple[Appended, bytes]: ...
+    def close(self) -> None:
+        """End the iteration, also in another thread that waits."""
+
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *exception_info: object) -> None: ...
 
 @final
 class Writer:
