@@ -1,10 +1,11 @@
-"""Open bugs of the replicated log."""
+"""Open bugs of the replicated log, and a closed one that needs the same clusters."""
 
 import re
 import shutil
 from pathlib import Path
 from typing import Any
 
+import pytest
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, Node, wait_until
 
@@ -64,7 +65,6 @@ def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start(
         check_promise(bool(status.get("archive_id")), f"nothing is uploaded: {status}")
 
 
-@known_issue
 def test_server_without_the_log_serves_no_record_that_older_log_disks_have_lost() -> None:
     cluster = Cluster(replica_count=3, server_count=1, copies=1)
     # The archive would show the loss.
@@ -92,8 +92,11 @@ def test_server_without_the_log_serves_no_record_that_older_log_disks_have_lost(
         isolated_path.write_text(cluster.config_path.read_text().replace(":3140", ":3141"))
         server.arguments[2] = f"--cluster={isolated_path}"
         server.start_process()
-        try:
-            text = (cluster.create_client(30).get_page(page_id, lost_end) or b"")[:4]
-        except SurgepageError:
-            return
-        check_promise(text == b"next", f"the page at position {lost_end} starts with {text!r}")
+        client = cluster.create_client(1)
+
+        def is_refused_for_its_history() -> bool:
+            with pytest.raises(SurgepageError) as refusal:
+                client.get_page(page_id, lost_end)
+            return "has not joined log epoch or history" in str(refusal.value)
+
+        wait_until("the server has stopped waiting for the log", is_refused_for_its_history)

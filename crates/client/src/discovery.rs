@@ -77,7 +77,7 @@ impl SharedState {
         let mut calls: FuturesUnordered<_> = (0..replicas.len())
             .map(|index| async move { (index, replicas[index].call(&GetLogView {}).await) })
             .collect();
-        let mut votes = vec![ANY_EPOCH; replicas.len()];
+        let mut votes = vec![(ANY_EPOCH, 0); replicas.len()];
         let mut reused_addresses = Vec::new();
         while find_majority_epoch(&votes).is_none() {
             let next_reply = timeout_at(start_time + POLL_TIMEOUT, calls.next()).await;
@@ -85,7 +85,7 @@ impl SharedState {
             match reply {
                 Ok(view) => {
                     self.adopt_view(&view);
-                    votes[index] = view.epoch;
+                    votes[index] = (view.epoch, view.history_id);
                 }
                 Err(ClientError::Handshake { address, .. }) => reused_addresses.push(address),
                 Err(_) => {}

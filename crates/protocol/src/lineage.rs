@@ -30,6 +30,20 @@ pub struct Origin {
     pub term: u64,
 }
 
+impl Origin {
+    /// Returns the key that reads name for the history of this leader. See [`compute_history_key`].
+    pub fn get_history_key(self) -> u64 {
+        compute_history_key(self.epoch, find_history_id(self.term).unwrap_or(0))
+    }
+}
+
+/// Returns the value that a read names in place of a bare epoch. It equals `epoch` until an election
+/// without proven disks has drawn a `history_id`, which no cluster with a node of release 0.2.0 does.
+#[inline]
+pub fn compute_history_key(epoch: u64, history_id: u32) -> u64 {
+    epoch ^ u64::from(history_id)
+}
+
 /// The epochs of a log, and the origin of each position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -63,6 +77,20 @@ impl Lineage {
     /// Returns the newest leader.
     pub fn get_newest_origin(&self) -> Option<Origin> {
         self.terms.last().map(|(_, origin)| *origin)
+    }
+
+    /// Returns the history key of the newest leader, or [`ANY_EPOCH`] before the first.
+    #[inline]
+    pub fn get_history_key(&self) -> u64 {
+        self.get_newest_origin().map_or(ANY_EPOCH, Origin::get_history_key)
+    }
+
+    /// Returns whether `key` is the current epoch, or the history key of one of its known terms.
+    #[inline]
+    pub fn includes_history(&self, key: u64) -> bool {
+        let (epoch, origins) = (self.get_epoch(), self.terms.iter().rev().map(|term| term.1));
+        let mut own_origins = origins.take_while(|origin| origin.epoch == epoch);
+        key == epoch || own_origins.any(|origin| origin.get_history_key() == key)
     }
 
     /// Returns whether `epoch` is the current one or an ancestor of it.
@@ -129,5 +157,18 @@ mod tests {
         assert!(!lineage.contains_history(Position(100), lost));
         assert!(lineage.contains_history(Position(101), recovered));
         assert_eq!([7, 8, 9].map(|epoch| lineage.includes_epoch(epoch)), [true, true, false]);
+    }
+
+    #[test]
+    fn lineage_includes_only_the_histories_of_its_terms_in_the_current_epoch() {
+        let [ended, first, second, lost] = [(7 << 40, 1), (8 << 40, 2), (8 << 40, 3), (8 << 40, 4)]
+            .map(|(epoch, id)| Origin { epoch, term: advance_term(0, id, Some(id as u32)) });
+        let mut lineage = Lineage::default();
+        for (start, origin) in [(0, ended), (10, first), (20, second)] {
+            lineage.start_term(Position(start), origin);
+        }
+        let keys = [ended, first, second, lost].map(Origin::get_history_key);
+        assert_eq!(keys.map(|key| lineage.includes_history(key)), [false, true, true, false]);
+        assert!(lineage.includes_history(second.epoch));
     }
 }

@@ -103,7 +103,8 @@ impl Appended {
 pub struct GetPages<'a> {
     /// The pages hold exactly the records up to this position.
     pub position: Position,
-    /// The epoch of the log that `position` belongs to, or [`crate::lineage::ANY_EPOCH`].
+    /// The [history key](crate::lineage::compute_history_key) or the bare epoch of the log that
+    /// `position` belongs to, or [`crate::lineage::ANY_EPOCH`].
     pub epoch: u64,
     /// How long to wait for `position`, at most the cluster's `position_wait_timeout`. It is
     /// encoded as `u32` microseconds, saturating.

@@ -78,16 +78,17 @@ impl SharedState {
         }
     }
 
-    /// Refuses a client of any epoch but the worker's. An ended epoch may differ from this log even
-    /// before its end, since a forced recovery keeps entries that a later leader had replaced.
+    /// Refuses a client of a history that the worker has not joined, since its own records may be
+    /// lost ones. `epoch` is a history key or a bare epoch. An ended epoch may differ from this log
+    /// even before its end, since a forced recovery keeps entries that a later leader had replaced.
     #[inline]
     pub fn check_epoch(&self, epoch: u64) -> Result<(), ServiceError> {
-        let reason = if epoch == self.log.lineage.get_epoch() || epoch == ANY_EPOCH {
+        let reason = if self.log.lineage.includes_history(epoch) || epoch == ANY_EPOCH {
             return Ok(());
         } else if self.log.lineage.includes_epoch(epoch) {
             format!("log epoch {epoch} has ended")
         } else {
-            format!("{} has not joined log epoch {epoch}", self.id)
+            format!("{} has not joined log epoch or history {epoch}", self.id)
         };
         Err(ServiceError::unavailable(reason))
     }

@@ -2,6 +2,7 @@
 //!
 //! A position does not say which epoch it belongs to, and may come from another process. So a read
 //! needs an epoch that a majority of replicas confirmed at most [`EPOCH_LEASE`] before it began.
+//! The same holds for the history id within an epoch, which changes when the log may have lost records.
 //!
 //! A program may keep pages and positions, so a client also stays in the first epoch that it learns,
 //! until the program accepts the next. A pinned client has no positions of another process, and so
@@ -9,7 +10,7 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use surgepage_protocol::control::discovery::EPOCH_LEASE;
 use surgepage_protocol::lineage::ANY_EPOCH;
@@ -17,17 +18,19 @@ use tokio::time::Instant;
 
 use crate::ClientError;
 
-/// Returns the epoch that a majority of `votes` names. A replica without a log or without an
+/// Returns the epoch and history id that a majority of `votes` names. A replica without a log or without an
 /// answer has [`ANY_EPOCH`]. A minority proves nothing: a new log may have replaced the others.
-pub(crate) fn find_majority_epoch(votes: &[u64]) -> Option<u64> {
-    votes.iter().copied().find(|&epoch| {
-        epoch != ANY_EPOCH && 2 * votes.iter().filter(|vote| **vote == epoch).count() > votes.len()
+pub(crate) fn find_majority_epoch(votes: &[(u64, u32)]) -> Option<(u64, u32)> {
+    votes.iter().copied().find(|vote| {
+        vote.0 != ANY_EPOCH && 2 * votes.iter().filter(|other| *other == vote).count() > votes.len()
     })
 }
 
 pub(crate) struct EpochLease {
     /// The log's epoch, by the newest evidence.
     epoch: AtomicU64,
+    /// The history id of the newest confirmation.
+    history_id: AtomicU32,
     base_time: Instant,
     /// The end of the lease, in microseconds after `base_time`.
     expiry_micros: AtomicU64,
@@ -52,6 +55,7 @@ impl EpochLease {
     pub fn new(now: Instant) -> Self {
         Self {
             epoch: ANY_EPOCH.into(),
+            history_id: 0.into(),
             base_time: now,
             expiry_micros: 0.into(),
             evidence: Evidence { time: now, keeps_first_epoch: true, ended_epochs: Vec::new() }
@@ -65,6 +69,13 @@ impl EpochLease {
     #[inline]
     pub fn get_epoch(&self) -> u64 {
         self.get_accepted_epoch().unwrap_or_else(|| self.epoch.load(Acquire))
+    }
+
+    /// Returns the history id to name with [`Self::get_epoch`]. While the epoch changes, the two may
+    /// not match, and no worker accepts them.
+    #[inline]
+    pub fn get_history_id(&self) -> u32 {
+        self.history_id.load(Acquire)
     }
 
     /// Returns the only epoch in which calls succeed, if there is one.
@@ -82,10 +93,11 @@ impl EpochLease {
     }
 
     /// Takes the epoch that the replicas confirmed in answer to requests sent at `request_time`.
-    pub fn confirm_epoch(&self, epoch: u64, request_time: Instant) {
+    pub fn confirm_epoch(&self, (epoch, history_id): (u64, u32), request_time: Instant) {
         let mut evidence = self.evidence.lock().expect("no holder panics");
         if request_time >= evidence.time && epoch != ANY_EPOCH {
             evidence.time = request_time;
+            self.history_id.store(history_id, Release);
             self.store_epoch(&evidence, epoch);
             let expiry_micros = (request_time + EPOCH_LEASE - self.base_time).as_micros() as u64;
             self.expiry_micros.store(expiry_micros, Release);
@@ -189,8 +201,11 @@ mod tests {
             ([7, 8, ANY_EPOCH], None),
             ([ANY_EPOCH; 3], None),
         ] {
-            assert_eq!(find_majority_epoch(&votes), expected_epoch, "{votes:?}");
+            let majority = find_majority_epoch(&votes.map(|epoch| (epoch, 0)));
+            assert_eq!(majority, expected_epoch.map(|epoch| (epoch, 0)), "{votes:?}");
         }
+        assert_eq!(find_majority_epoch(&[(7, 1), (7, 2), (ANY_EPOCH, 0)]), None);
+        assert_eq!(find_majority_epoch(&[(7, 1), (7, 2), (7, 2)]), Some((7, 2)));
     }
 
     #[test]
@@ -198,10 +213,10 @@ mod tests {
         let start_time = Instant::now();
         let lease = EpochLease::new(start_time);
         lease.follow_epochs();
-        lease.confirm_epoch(7, start_time);
+        lease.confirm_epoch((7, 0), start_time);
         assert!(lease.is_valid_at(start_time) && !lease.is_valid_at(start_time + EPOCH_LEASE));
         lease.observe_epoch(8, start_time + EPOCH_LEASE / 2).unwrap();
-        lease.confirm_epoch(7, start_time + EPOCH_LEASE / 4);
+        lease.confirm_epoch((7, 0), start_time + EPOCH_LEASE / 4);
         assert_eq!((lease.get_epoch(), lease.is_valid_at(start_time)), (8, false));
     }
 

@@ -16,7 +16,7 @@ use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::log::GetSavedPosition;
-use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::lineage::{ANY_EPOCH, compute_history_key};
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -172,13 +172,14 @@ impl<'a> Read<'a> {
         }
     }
 
-    /// Returns the epoch for the next requests, and records whether it has changed.
+    /// Returns the history key for the next requests, and records whether its epoch has changed.
     fn select_epoch(&self) -> u64 {
-        let epoch = self.client.shared.log_service.knowledge.epoch.get_epoch();
+        let lease = &self.client.shared.log_service.knowledge.epoch;
+        let epoch = lease.get_epoch();
         if ![ANY_EPOCH, epoch].contains(&self.epoch.swap(epoch, Relaxed)) {
             self.has_mixed_epochs.store(true, Relaxed);
         }
-        epoch
+        compute_history_key(epoch, lease.get_history_id())
     }
 
     async fn fetch_page(&self, page_id: PageId) -> Result<Option<Bytes>, ClientError> {

@@ -16,7 +16,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::{EPOCH_LEASE, MovedReplica};
-use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::planted_bug::PlantedBug;
 
 pub use self::problems::OTHER_OWNER_CAUSE;
@@ -46,8 +46,8 @@ pub enum HoldReason {
     ArchiveCheck,
     /// The archive is failing, and no majority of the replicas serves this epoch.
     NoMajority,
-    /// A reader may still rely on the previous epoch, and get its pages from a cut-off page server.
-    /// Only replies with a position wait.
+    /// A reader may still rely on the previous epoch or history, and get its pages from a cut-off
+    /// page server. Replies with a position wait, and appends are refused.
     EpochLease,
     /// The witness of the log's first writer is not written yet. Only opened writers wait.
     Witness,
@@ -123,7 +123,7 @@ pub(crate) struct Gate {
     archive_failure: Option<String>,
     /// The epoch that each peer last stated, which is [`ANY_EPOCH`] if it is fenced.
     pub peer_epochs: BTreeMap<ReplicaId, u64>,
-    /// The committed epoch, and when the readers' leases on its predecessor have ended.
+    /// The committed history key, and when the readers' leases on its predecessor have ended.
     epoch_lease: (u64, Duration),
     pub lease_duration: Duration,
     pub is_witness_pending: bool,
@@ -187,12 +187,19 @@ impl Gate {
         self.epoch_lease.1 = Duration::ZERO;
     }
 
+    /// Returns whether the history of the leader `origin` is committed, and no reader relies on another.
+    pub fn allows_records_of(&self, origin: Origin) -> bool {
+        origin.get_history_key() == self.epoch_lease.0
+            && self.verdict != Verdict::Hold(HoldReason::EpochLease)
+    }
+
     /// Updates the verdict and the record. With `is_lineage_final`, the replica will follow no epoch
     /// that its log lacks.
     pub fn update_verdict(&mut self, now: Duration, log: &LocalLog, is_lineage_final: bool) {
-        let epoch = log.get_state().get_lineage().get_epoch();
-        if epoch != self.epoch_lease.0 {
-            self.epoch_lease = (epoch, now + self.lease_duration);
+        let lineage = log.get_state().get_lineage();
+        let (epoch, history_key) = (lineage.get_epoch(), lineage.get_history_key());
+        if history_key != self.epoch_lease.0 {
+            self.epoch_lease = (history_key, now + self.lease_duration);
         }
         self.verdict = self.decide_verdict(now, log);
         if self.verdict == Verdict::Hold(HoldReason::UnknownOwner) && is_lineage_final {
@@ -215,7 +222,9 @@ impl Gate {
             && let Some(verdict) = self.decide_archive_verdict(now, log, has_records)
         {
             verdict
-        } else if !has_records && now < self.epoch_lease.1 {
+        } else if now < self.epoch_lease.1
+            && last_origin.is_none_or(|origin| origin.get_history_key() != self.epoch_lease.0)
+        {
             Verdict::Hold(HoldReason::EpochLease)
         } else if self.is_witness_pending {
             Verdict::Hold(HoldReason::Witness)

@@ -2,7 +2,7 @@
 
 use surgepage_protocol::control::discovery::{LogView, MovedReplica, ReplicaLocation};
 use surgepage_protocol::control::log::DiskTrust;
-use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::lineage::{ANY_EPOCH, Origin, find_history_id};
 use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
 
 use super::Replica;
@@ -42,6 +42,18 @@ impl Replica {
         }
         let problem = self.gate.find_problem(self.is_leader());
         Err(ServiceError::unavailable(problem.map(|problem| problem.cause).unwrap_or_default()))
+    }
+
+    /// Like [`Self::check_serving`], for an append. Writer sessions outlive a change of history, whose
+    /// first record must wait until no reader relies on the previous one.
+    pub(super) fn check_appending(&self) -> Result<(), ServiceError> {
+        let origin = Origin { epoch: self.get_epoch(), term: self.consensus.get_vote().term };
+        if self.is_leader() && !self.gate.allows_records_of(origin) {
+            return Err(ServiceError::unavailable(
+                "readers' leases on the log's previous history have not expired yet",
+            ));
+        }
+        self.check_serving()
     }
 
     /// Returns whether the replica runs at another address than its table has. It must dial nobody.
@@ -90,6 +102,7 @@ impl Replica {
         let table = Some(self.get_replica_table()).filter(|_| !self.is_misplaced());
         LogView {
             epoch: if self.gate.verdict.is_fenced() { ANY_EPOCH } else { self.find_end_epoch() },
+            history_id: find_history_id(self.get_log().get_end().term).unwrap_or(0),
             first_epoch: self.find_first_epoch(),
             is_proven: self.check_proven().is_ok(),
             shard_map_version: state.get_shard_map().get_id().version,
@@ -209,7 +222,7 @@ impl Replica {
         }
     }
 
-    /// Every writer session ends with its epoch, so no append precedes the replies that are held.
+    /// No append precedes the replies that are held, because of [`Self::check_appending`].
     fn release_reply(&mut self, token: RequestToken, reply: Reply, output: &mut Output) {
         let (verdict, own_epoch) = (self.gate.verdict, self.get_epoch());
         let (epoch, is_held) = match &reply {

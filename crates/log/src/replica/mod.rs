@@ -182,6 +182,7 @@ impl Replica {
     pub fn handle_request(&mut self, token: RequestToken, request: Request) {
         let admission = match &request {
             Request::ReportProgress(_) => Ok(()),
+            Request::Append(_) => self.check_appending(),
             Request::MoveReplica(request) => self.check_move_support(request.replica),
             _ => self.check_serving(),
         };

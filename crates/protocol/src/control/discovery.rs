@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::define_method;
 use crate::{ProtocolVersion, ReplicaId};
 
-/// How long a reader may rely on the epoch that the log replicas last reported. A new epoch gives
-/// out no position for this long, so nobody reads such a position under the previous epoch.
+/// How long a reader may rely on the epoch that the log replicas last reported. A new epoch or
+/// history gives out no position for this long, so nobody reads one under its predecessor.
 pub const EPOCH_LEASE: Duration = Duration::from_secs(1);
 
 /// Every client and node sends [`GetLogView`] to the log replicas at least this often.
@@ -25,6 +25,8 @@ define_method!(GetLogView, "get_log_view", Reader, LogView);
 pub struct LogView {
     /// The epoch at the end of the replica's log, or [`crate::lineage::ANY_EPOCH`] if it is empty.
     pub epoch: u64,
+    /// The history id of the last entry's term, or 0 if it has none.
+    pub history_id: u32,
     /// The epoch with which that log began on empty disks. Release 0.2.0 states none.
     pub first_epoch: u64,
     /// Whether the replica has proof that its disk is current.

@@ -181,7 +181,8 @@ impl PageCopier {
         } else if let Some(&shard) = self.unlisted_shards.front()
             && let Some(cursor) = self.listing.get_next_cursor()
         {
-            let (position, epoch) = (state.get_received_position(), state.log.lineage.get_epoch());
+            let (position, epoch) =
+                (state.get_received_position(), state.log.lineage.get_history_key());
             let request = ListPages { shard, position, epoch, cursor };
             self.wait = Some(Wait::List(
                 state.outbox.start_call(Call::ListPages { peer: self.peer, request }),
@@ -219,8 +220,11 @@ impl PageCopier {
     }
 
     fn call_peer(&mut self, peer: WorkerId, ids: Vec<IntervalId>, state: &mut SharedState) {
-        let call =
-            Call::CopyIntervals { peer, ids: ids.clone(), epoch: state.log.lineage.get_epoch() };
+        let call = Call::CopyIntervals {
+            peer,
+            ids: ids.clone(),
+            epoch: state.log.lineage.get_history_key(),
+        };
         self.wait = Some(Wait::Intervals(ids, state.outbox.start_call(call)));
     }
 

@@ -1,13 +1,13 @@
 //! Which disks count in a quorum, after moves and after several disk faults.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use surgepage_client::{PageId, SavedBatch};
 use surgepage_local_cluster::{NodeId, PortReservation};
 use surgepage_log_server::get_mark_path;
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::control::discovery::GetLogView;
+use surgepage_protocol::control::discovery::{EPOCH_LEASE, GetLogView};
 use surgepage_protocol::control::log::{DiskTrust, GetLineage, Subscribe};
 
 use super::commands::force_recovery;
@@ -150,6 +150,19 @@ async fn older_disks_give_no_position_while_a_page_server_holds_more() {
     wait_for_problem(&cluster.client, "page_server_ahead_of_log").await;
     cluster.assert_no_leader().await;
     assert!(cluster.client.with_timeout(Duration::from_secs(1)).open_writer().await.is_err());
+}
+
+#[tokio::test]
+async fn older_disks_save_no_record_until_leases_on_the_lost_history_have_expired() {
+    let cluster = LogCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    append_batch(&writer, generate_batch(1)).await;
+    cluster.list_replicas().into_iter().for_each(|id| copy_host(&cluster, id));
+    cluster.list_replicas().into_iter().for_each(|id| restore_disk(&cluster, id));
+    let start_time = Instant::now();
+    cluster.start_all_replicas().await;
+    append_batch(&writer, generate_batch(2)).await;
+    assert!(start_time.elapsed() >= EPOCH_LEASE, "{:?}", start_time.elapsed());
 }
 
 /// Returns a cluster whose page servers hold a lost batch, and started after the log had passed it.
