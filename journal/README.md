@@ -70,6 +70,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Reads beyond capacity](design/client/read-overload.md)
 - [The epoch lease, and how addresses spread](design/client/epoch-lease-and-address-discovery.md)
 - [A client stays in its epoch until the program accepts the next](design/client/accepted-epoch.md)
+- [A read names its history, not only its epoch](design/client/history-key.md)
 
 ## The archive
 

@@ -11,7 +11,6 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
 | Slow subscribers | See ../bugs/log/bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
 | A new archive's lost start | See ../bugs/log/bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
-| Reads of records that older log disks have lost | Those disks continue their epoch, and a worker serves after a lagging replica's frame or 2 s without one. | Reads that name the history id of the log's term, or a new epoch after each election without proven disks. |
 | A missing owner of 0.2.0 | The first claim takes an old recovery for a new one, and hides the later segments without an origin. | Evidence that the epoch has uploaded before, such as log that it has trimmed. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
