@@ -72,12 +72,16 @@ impl RestoredDatabase {
             && snapshot.shutdown.is_none()
             && let Some(start) = summary.final_shutdown
         {
-            match source.check_shutdown_manifest(start..position).await {
+            let check_shutdown = async {
+                source.check_shutdown_manifest(start..position).await?;
+                source.check_absence_of_stream_end(position).await
+            };
+            match check_shutdown.await {
                 Err(error) if is_damage(&error) => refuse!(
                     "cannot restore the unlogged tables: {error}. An earlier position, before the \
                      shutdown checkpoint at {start}, needs none of that shutdown's files"
                 ),
-                result => drop(result?),
+                result => result?,
             }
         }
         Ok(Some(Self { source, snapshot, chunk_directory }))

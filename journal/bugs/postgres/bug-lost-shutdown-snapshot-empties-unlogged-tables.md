@@ -23,4 +23,7 @@ A restore after a compute node's snapshot is not checked, because it never uses 
 The shutdown now ends by [naming that snapshot in the log](../../design/postgres/metadata-in-the-log.md), so a start uses a replica's copy or refuses
 (`deleted_snapshot_of_a_shutdown_empties_no_unlogged_table`).
 
-**Limit.** A restore at the end of a stream that was later resumed cannot tell that its manifest was deleted, since only the last end is recorded.
+**Resumed streams.** Only the last end was recorded, so a restore at an earlier one could not tell that its manifest was deleted. Each end now leaves an empty
+object under `stream-ends/`, and whatever replaces the last end writes that object again. So it also exists for an end of 0.2.0, and after the loss of every object that
+`end-stream` wrote (`lost_snapshot_of_an_earlier_stream_end_fails_a_restore`). Refusing every restore at a shutdown without files would need no such evidence, but would
+refuse after each restart of a streamed server.

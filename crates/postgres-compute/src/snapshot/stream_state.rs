@@ -2,17 +2,20 @@
 
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use surgepage_config::file_access::run_unrestricted;
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 
 use super::objects::Manifest;
-use super::{MetadataStore, PrimaryId, Snapshot};
+use super::store::format_name;
+use super::{MetadataStore, PrimaryId, Snapshot, is_damage};
 use crate::control_file::ControlFile;
 use crate::error::{Result, refuse};
 
 const OBJECT_NAME: &str = "stream";
+const END_DIRECTORY: &str = "stream-ends";
 
 /// The position at which a stream was proven complete, or at which the operator accepted its loss.
 #[derive(Serialize, Deserialize)]
@@ -35,6 +38,14 @@ impl MetadataStore {
     /// With `None`, records that a stream runs.
     pub async fn store_stream_end(&self, end: Option<StreamEnd>) -> Result<()> {
         let last_primary = self.find_last_primary().await?;
+        let previous_end = match self.load_manifest::<StreamState>(OBJECT_NAME).await {
+            Err(error) if is_damage(&error) => None,
+            result => result?.and_then(|state| state.end),
+        };
+        // The previous end may be of release 0.2.0, or may have lost its marker.
+        for end in previous_end.iter().chain(&end).filter(|end| end.data_directory.is_some()) {
+            self.store_copies(&format_name(END_DIRECTORY, &[end.position.0]), Bytes::new()).await?;
+        }
         self.store_manifest(OBJECT_NAME, StreamState { last_primary, end }).await
     }
 
@@ -49,6 +60,16 @@ impl MetadataStore {
     pub(super) async fn has_archived_stream_end(&self, position: Position) -> Result<bool> {
         let end = self.load_manifest::<StreamState>(OBJECT_NAME).await?.and_then(|state| state.end);
         Ok(end.is_some_and(|end| end.position == position && end.data_directory.is_some()))
+    }
+
+    /// Fails if any stream has ended at `position` with a snapshot of the stopped server. The caller
+    /// has found no such snapshot.
+    pub async fn check_absence_of_stream_end(&self, position: Position) -> Result<()> {
+        if self.list_names(END_DIRECTORY).await?.contains(&[position.0]) {
+            let prefix = format_name("snapshots", &[position.0]);
+            return Err(self.create_missing_error(&format!("{prefix}-*")));
+        }
+        Ok(())
     }
 
     /// Returns whether a compute primary took `snapshot`. Those of format version 1 have no durable
@@ -74,7 +95,7 @@ impl MetadataStore {
             Ok(Some(state)) if state.end.as_ref().is_some_and(is_log_end) => state.end,
             // Earlier releases did not record their streams.
             Ok(None) if last_primary.is_none() && log_end > self.log_start => None,
-            Err(error) if last_primary.is_none() || !super::is_damage(&error) => return Err(error),
+            Err(error) if last_primary.is_none() || !is_damage(&error) => return Err(error),
             _ => return Ok(false),
         };
         let snapshot = self.load_snapshot(log_end).await?;

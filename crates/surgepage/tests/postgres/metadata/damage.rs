@@ -149,6 +149,31 @@ fn lost_snapshot_of_a_stream_end_fails_a_start_and_a_restore() -> Result<()> {
 }
 
 #[test]
+fn lost_snapshot_of_an_earlier_stream_end_fails_a_restore() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
+    server.stop()?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let client = database.cluster.create_client()?;
+    stream_until_shutdown(&database, &mut server, "create unlogged table t as select 7")?;
+    let first_end = database.runtime.block_on(client.get_saved_position())?;
+    // The end loses every object of its own, as if release 0.2.0 had recorded it.
+    list_newest_copies(&database, "snapshots")?.iter().try_for_each(fs::remove_file)?;
+    list_objects(&database, "stream-ends")
+        .unwrap_or_default()
+        .iter()
+        .try_for_each(fs::remove_file)?;
+    stream_until_shutdown(&database, &mut server, "insert into t values (8)")?;
+    let second_end = database.runtime.block_on(client.get_saved_position())?;
+    let result = check_restored_primary(&database, first_end, |_| Ok(()));
+    assert_error_contains(result, "cannot restore the unlogged tables");
+    check_restored_primary(&database, second_end, |node| {
+        assert_eq!(node.endpoint.run_sql("table t")?, "7\n8");
+        Ok(())
+    })
+}
+
+#[test]
 fn refusals_after_a_damaged_stream_end_name_a_remedy_that_works() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let mut server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
