@@ -14,6 +14,8 @@ pub enum UnavailableCause {
     Overload,
     /// The worker's disk has failed to read the page.
     UnreadablePage,
+    /// The worker lacks the shard or the position, which its archive reader can provide.
+    NotLoaded,
     /// Any other cause, or one that the node does not state.
     #[default]
     #[serde(other)]
@@ -124,6 +126,19 @@ impl ServiceError {
     /// Returns whether [`Self::unreadable_page`] created the error.
     pub fn is_unreadable_page(&self) -> bool {
         matches!(self, Self::Unavailable { cause: UnavailableCause::UnreadablePage, .. })
+    }
+
+    /// Creates the [`Self::Unavailable`] of a worker that lacks what the archive has.
+    pub fn not_loaded(reason: impl ToString) -> Self {
+        Self::Unavailable { reason: reason.to_string(), cause: UnavailableCause::NotLoaded }
+    }
+
+    /// Returns whether a worker's archive reader may answer the read that the worker has refused.
+    pub fn needs_archive(&self) -> bool {
+        matches!(
+            self,
+            Self::TooOld { .. } | Self::Unavailable { cause: UnavailableCause::NotLoaded, .. }
+        )
     }
 
     /// Creates a [`Self::Corrupt`].
