@@ -19,6 +19,9 @@ pub(super) const MAX_INDEX_BYTES_PER_LOG_BYTE: u64 = 32;
 
 const RECENT_STRIPE_COUNT: usize = 1 << 18;
 
+/// Records are staged in groups of this size, so that their cache misses in the table overlap.
+const MAX_STAGED_PAGES: usize = 128;
+
 /// The stripes that an estimate in the replica's step tracks. Tracking all 800,000 of a sparse batch
 /// takes longer than the election timeout.
 pub(super) const MAX_TRACKED_STRIPE_COUNT: usize = 1 << 15;
@@ -97,6 +100,8 @@ pub struct IndexGrowth {
     recent_stripes: Vec<(u32, u32)>,
     /// It is part of the hash, so each truncation invalidates `recent_stripes`.
     truncation_count: u64,
+    /// The stripe hash and the page's bit of each record that `recent_stripes` lacks so far.
+    staged_pages: Vec<(u64, u32)>,
     total_bytes: u64,
     /// Batch ends with their totals, oldest first. Never empty.
     samples: VecDeque<(Position, u64)>,
@@ -107,6 +112,7 @@ impl Default for IndexGrowth {
         Self {
             recent_stripes: vec![(0, 0); RECENT_STRIPE_COUNT],
             truncation_count: 0,
+            staged_pages: Vec::with_capacity(MAX_STAGED_PAGES),
             total_bytes: 0,
             samples: VecDeque::from([(Position(0), 0)]),
         }
@@ -116,6 +122,7 @@ impl Default for IndexGrowth {
 impl IndexGrowth {
     /// Ends the batch whose records were pushed last. `end` is `None` if it did not enter the log.
     pub fn finish_batch(&mut self, end: Option<Position>) {
+        self.add_staged_pages();
         let last_bytes = self.find_total_bytes(Position::MAX);
         let Some(end) = end else {
             (self.total_bytes, self.truncation_count) = (last_bytes, self.truncation_count + 1);
@@ -132,19 +139,41 @@ impl IndexGrowth {
         }
     }
 
-    /// Returns the index and the tag of the page's stripe in `recent_stripes`, and its known pages.
+    /// Returns the hash of the page's stripe, and the page's bit in that stripe's mask.
     #[inline]
-    fn find_stripe(&self, PageId { file, block }: PageId) -> (usize, u32, u32) {
+    fn hash_page(&self, PageId { file, block }: PageId) -> (u64, u32) {
         let stripe_key = self.truncation_count << 32 | u64::from(block / STRIPE_PAGES);
         let words = [stripe_key, file.0 as u64, (file.0 >> 64) as u64];
-        let hash = words.into_iter().fold(0, |hash, word| mix_bits(hash ^ word));
+        (words.into_iter().fold(0, |hash, word| mix_bits(hash ^ word)), 1 << (block % STRIPE_PAGES))
+    }
+
+    /// Returns the index and the tag of a stripe in `recent_stripes`, and its known pages.
+    #[inline]
+    fn find_stripe(&self, hash: u64) -> (usize, u32, u32) {
         let (index, tag) = (hash as usize % RECENT_STRIPE_COUNT, (hash >> 32) as u32);
         let (stored_tag, page_mask) = self.recent_stripes[index];
         (index, tag, if stored_tag == tag { page_mask } else { 0 })
     }
 
     pub(super) fn has_recent_page(&self, page_id: PageId) -> bool {
-        self.find_stripe(page_id).2 & 1 << (page_id.block % STRIPE_PAGES) != 0
+        let (hash, page_bit) = self.hash_page(page_id);
+        self.find_stripe(hash).2 & page_bit != 0
+    }
+
+    #[inline(never)]
+    fn add_staged_pages(&mut self) {
+        // This loop has no branch and no store, so all its loads are in flight together.
+        let masks = self.staged_pages.iter().map(|(hash, _)| self.find_stripe(*hash).2);
+        std::hint::black_box(masks.fold(0, |union, mask| union | mask));
+        for &(hash, page_bit) in &self.staged_pages {
+            let (index, tag, old_mask) = self.find_stripe(hash);
+            if old_mask & page_bit == 0 {
+                self.recent_stripes[index] = (tag, old_mask | page_bit);
+                self.total_bytes += ACTIVE_PAGE_BYTES + estimate_stripe_bytes(old_mask | page_bit)
+                    - estimate_stripe_bytes(old_mask);
+            }
+        }
+        self.staged_pages.clear();
     }
 
     pub(super) fn get_total_bytes(&self) -> u64 {
@@ -166,13 +195,10 @@ impl IndexGrowth {
 
 impl RecordSink for IndexGrowth {
     #[inline]
-    fn push_record(&mut self, PageId { file, block }: PageId, _: Position, _: &[&[u8]]) {
-        let (index, tag, old_mask) = self.find_stripe(PageId { file, block });
-        let entry = &mut self.recent_stripes[index];
-        *entry = (tag, old_mask | 1 << (block % STRIPE_PAGES));
-        if entry.1 != old_mask {
-            self.total_bytes += ACTIVE_PAGE_BYTES + estimate_stripe_bytes(entry.1)
-                - estimate_stripe_bytes(old_mask);
+    fn push_record(&mut self, page_id: PageId, _: Position, _: &[&[u8]]) {
+        self.staged_pages.push(self.hash_page(page_id));
+        if self.staged_pages.len() == MAX_STAGED_PAGES {
+            self.add_staged_pages();
         }
     }
 
