@@ -168,6 +168,7 @@ impl<T> WriteLimiter<T> {
             report_interval_micros: self.workers.get_report_interval().as_micros() as u64,
             next_append_bytes: self.get_next_append_bytes(),
             truncation_end: self.reserve.truncation_end,
+            is_overloaded: self.workers.recovery.is_overloaded(),
             ..ProgressReply::default()
         }
     }
@@ -190,12 +191,13 @@ impl<T> WriteLimiter<T> {
     /// Updates the rate estimate, the in-sync set and the status. Call it about every 10 ms.
     pub fn handle_tick(&mut self, now: Duration, log_end: Position) {
         let elapsed = now.saturating_sub(self.tick_time);
+        let byte_count = log_end.bytes_since(self.tick_log_end);
+        self.workers.recovery.add_sample(elapsed, byte_count, self.has_delayed_append);
         self.workers.handle_tick(now);
         if let Some((_, limit)) = self.find_tightest_limit(log_end) {
             // The estimate ages with log bytes, so its time constant scales with bound / rate.
-            let byte_count = log_end.bytes_since(self.tick_log_end) as f64;
-            let age = byte_count / get_throttle_bytes(&limit);
-            self.write_rate.add_sample(byte_count, elapsed.as_secs_f64(), age);
+            let age = byte_count as f64 / get_throttle_bytes(&limit);
+            self.write_rate.add_sample(byte_count as f64, elapsed.as_secs_f64(), age);
         }
         self.refill_truncation_reserve(log_end);
         self.update_stall(now, log_end);
@@ -322,7 +324,8 @@ impl<T> WriteLimiter<T> {
             }
             _ => f64::INFINITY,
         };
-        rate.min(self.release.get_max_rate(self.tick_time))
+        let recovery_rate = self.workers.recovery.get_limit().map_or(rate, |(_, rate)| rate);
+        rate.min(recovery_rate).min(self.release.get_max_rate(self.tick_time))
     }
 
     fn compute_status(&self, log_end: Position) -> Option<PushbackStatus> {
@@ -332,6 +335,10 @@ impl<T> WriteLimiter<T> {
         }
         let (worker, limit) = self.find_tightest_limit(log_end)?;
         let rate = self.compute_rate(&limit, log_end);
+        if let Some((worker, _)) = self.workers.recovery.get_limit().filter(|limit| limit.1 <= rate) {
+            let (worker, resource) = (Some(worker), Resource::ReceiveLag);
+            return Some(PushbackStatus { worker, resource, allowed_bytes_per_second: rate });
+        }
         // With an infinite rate, only the hard limit can delay an append.
         let allowed_bytes_per_second = if rate.is_finite() { rate } else { 0.0 };
         Some(PushbackStatus { worker, resource: limit.resource, allowed_bytes_per_second })

@@ -121,6 +121,10 @@ pub struct ProgressReply {
     pub report_interval_micros: u64,
     /// The size of the next append that pushback delays, or 0.
     pub next_append_bytes: u64,
+    /// Whether pushback has delayed appends for most of the last seconds. A repair may then slow
+    /// writers further.
+    #[serde(default)]
+    pub is_overloaded: bool,
     /// The live controls in force.
     pub overrides: ActiveOverrides,
     /// The end of the last truncation that any leader has exempted from a shortage. A worker
@@ -170,7 +174,8 @@ pub enum Resource {
     ReplayCpu,
     /// A log replica's disk space.
     LogSpace,
-    /// The rate at which a shard's most current copy receives and indexes the log.
+    /// The rate at which a shard's most current copy, or one that catches up in an overload,
+    /// receives and indexes the log.
     ReceiveLag,
 }
 

@@ -90,10 +90,11 @@ impl InSyncSet {
     ) -> Option<bool> {
         let latest_report = &mut self.workers[index].report;
         (latest_report.disk, latest_report.cpu) = (report.disk, report.cpu.as_deref().copied());
-        if self.workers[index].is_in_sync || !report.is_serving {
+        let is_comparable = report.is_serving && now >= latest_report.recovery_hold_time;
+        if self.workers[index].is_in_sync || !is_comparable {
             self.exclusions.remove(&report.worker);
         }
-        let disk = report.disk.filter(|_| report.is_serving)?;
+        let disk = report.disk.filter(|_| is_comparable)?;
         let headroom = limits
             .iter()
             .map(|limit| get_headroom(limit, next_append.end))

@@ -3,8 +3,10 @@
 //! Invariant: every shard has a serving copy in the set. Subject to that, a worker leaves it if it
 //! is silent, recovering, or has a faulty disk or CPU, so one failure never stops writers. Only the limit on
 //! receive lag ignores membership: it follows whichever copy of a shard can answer the newest reads.
+//! In an overload, a healthy worker outside the set slows writers until it can rejoin.
 
 mod exclusion;
+mod recovery;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +20,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ServingTopology;
 
 pub use self::exclusion::DiskFault;
+use self::recovery::{RecoveryPacer, find_recovered_position};
 use super::lag_bound::get_headroom;
 use super::memory_headroom::MemoryHeadrooms;
 use super::receive_lag::{MIN_THROTTLED_LAG, ReceiveLagEstimator};
@@ -28,6 +31,10 @@ use super::reported_limits::{Shortages, widen_limit};
 
 /// The lag headroom for an early rejoin. Overload leaves more.
 const MIN_REJOIN_HEADROOM: f64 = 0.25;
+
+/// A copy that has slowed writers is not compared with the others for this long, since that has left
+/// their CPUs and disks idle.
+const RECOVERY_HOLD_DURATION: Duration = Duration::from_secs(3);
 
 /// It is small, since commits wait while all of them are scanned or moved.
 #[derive(Debug)]
@@ -59,6 +66,8 @@ struct LatestReport {
     cpu: Option<CpuCondition>,
     /// The disk's condition in a general overload, and until when such a latency is no fault.
     overload_latency: Option<(Duration, DiskCondition)>,
+    /// See [`RECOVERY_HOLD_DURATION`].
+    recovery_hold_time: Duration,
 }
 
 impl WorkerState {
@@ -94,6 +103,7 @@ pub(super) struct InSyncSet {
     limits: BTreeMap<Resource, BTreeMap<(Position, WorkerId), ResourceLimit>>,
     lowest_receive_limit: Option<(WorkerId, ResourceLimit)>,
     pub memory: MemoryHeadrooms,
+    pub recovery: RecoveryPacer,
     next_scan_time: Duration,
 }
 
@@ -109,6 +119,7 @@ impl InSyncSet {
             limits: BTreeMap::new(),
             lowest_receive_limit: None,
             memory: MemoryHeadrooms::default(),
+            recovery: RecoveryPacer::default(),
             next_scan_time: Duration::ZERO,
         }
     }
@@ -247,10 +258,21 @@ impl InSyncSet {
         let next_append = saved..saved + next_append_bytes;
         let backlog_limit = self.memory.convert_to_limit(report, next_append.end);
         let all_limits = Vec::from_iter(limits.iter().copied().chain(backlog_limit));
+        let is_pacing = self.recovery.is_pacing(report.worker);
+        let previous_report = &mut self.workers[index].report;
+        if is_pacing {
+            previous_report.recovery_hold_time = now + RECOVERY_HOLD_DURATION;
+        }
+        let has_caught_up = find_recovered_position(report) >= previous_report.saved.min(saved);
         let eligibility = self.update_exclusion(now, next_append, index, report, &all_limits);
         let state = &self.workers[index];
         let is_eligible = if let Some(is_eligible) = eligibility {
             is_eligible
+        } else if is_pacing || (has_caught_up && !state.is_in_sync && self.recovery.is_overloaded())
+        {
+            // Its long chains would last as long as the overload, unless they limit writers.
+            let mut limits = all_limits.iter().filter(|limit| limit.resource != Resource::PageChain);
+            has_caught_up && limits.all(|limit| get_headroom(limit, saved) >= MIN_REJOIN_HEADROOM)
         } else if state.is_silent || (state.report.was_throttling && !state.is_in_sync) {
             // A short absence must not cost the slowest copy its membership during an overload.
             // Outside the set it would only lose more headroom.
@@ -296,6 +318,11 @@ impl InSyncSet {
         }
         self.set_membership(index, is_in_sync);
         self.set_receive_limit(now, index, receive_limit);
+        if is_in_sync || has_caught_up || report.is_diverged {
+            self.recovery.remove_copy(report.worker);
+        } else {
+            self.recovery.record_report(now, saved, report, self.workers[index].silence_time);
+        }
         interval
     }
 
@@ -319,6 +346,7 @@ impl InSyncSet {
         if now >= self.next_scan_time {
             self.next_scan_time = now + MIN_REPORT_INTERVAL;
             self.remove_failed_workers(now);
+            self.recovery.update_limit(now);
             self.memory.growth.trim_samples(self.get_applied_position());
         }
         if self.lowest_receive_limit.is_some() {

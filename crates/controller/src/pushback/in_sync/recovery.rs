@@ -1,0 +1,185 @@
+//! Slows writers in an overload by the least that lets a healthy copy catch up
+//! (journal/design/control/recovery-in-overload.md).
+//!
+//! In an overload the log grows as fast as a copy can replay it, so a copy outside the in-sync set
+//! would never gain. A copy is healthy if it advances about as fast as the members do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::progress::{ReportProgress, Resource};
+
+use crate::filter::SmoothedRatio;
+use crate::pushback::lag_bound::get_throttle_bytes;
+
+/// Writers are slowed so that a copy catches up in this time, but no further than the minimum rate.
+const TARGET_DURATION: Duration = Duration::from_secs(15);
+
+/// The minimum rate is the larger of these fractions of the members' rate and of the copy's.
+const MIN_MEMBER_RATE_FRACTION: f64 = 0.42;
+const MIN_COPY_RATE_FRACTION: f64 = 0.25;
+
+/// The fraction of the members' rate from which a copy is healthy, and below which it stops being so.
+const HEALTHY_RATE_FRACTION: f64 = 0.7;
+const SLOW_RATE_FRACTION: f64 = 0.55;
+
+/// The fraction of the time with delayed appends at which an overload starts, and at which it ends.
+/// A failed copy delays appends for a quarter of the filter's time constant.
+const STARTING_DELAY_FRACTION: f64 = 0.75;
+const ENDING_DELAY_FRACTION: f64 = 0.25;
+const DELAY_FILTER_SECONDS: f64 = 1.0;
+
+const RATE_FILTER_SECONDS: f64 = 2.0;
+
+/// A copy's rate is measured in windows of this duration. It advances with its commits, so a window
+/// ends at a step, or else after twice the duration.
+const WINDOW_DURATION: Duration = Duration::from_millis(750);
+
+/// A copy has caught up once it has this headroom under its lag bound, as the members do in an overload.
+const TARGET_HEADROOM: f64 = 0.5;
+
+/// Without an overload, a copy slows writers only after this time, which exceeds the rated burst.
+const UNAIDED_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+
+/// A worker that is outside the in-sync set, and behind.
+#[derive(Debug)]
+struct RecoveringCopy {
+    start_time: Duration,
+    silence_time: Duration,
+    /// See [`find_recovered_position`].
+    position: Position,
+    /// The saved log after `position`.
+    gap_bytes: u64,
+    window_start: (Duration, Position),
+    /// The bytes per second of the last two windows.
+    window_rates: [f64; 2],
+    /// When it should have caught up, while it may slow writers.
+    deadline: Option<Duration>,
+}
+
+impl RecoveringCopy {
+    fn record_position(&mut self, now: Duration, position: Position) {
+        let (start_time, start_position) = self.window_start;
+        let elapsed = now.saturating_sub(start_time);
+        if elapsed >= WINDOW_DURATION * if position > self.position { 1 } else { 2 } {
+            let rate = position.bytes_since(start_position) as f64 / elapsed.as_secs_f64();
+            (self.window_rates, self.window_start) =
+                ([self.window_rates[1], rate], (now, position));
+        }
+        self.position = position;
+    }
+
+    fn is_healthy(&self, member_rate: f64) -> bool {
+        let [older_rate, newer_rate] = self.window_rates;
+        match self.deadline {
+            Some(_) => older_rate.max(newer_rate) > SLOW_RATE_FRACTION * member_rate,
+            None => older_rate.min(newer_rate) > HEALTHY_RATE_FRACTION * member_rate,
+        }
+    }
+
+    fn compute_max_rate(&self, now: Duration, member_rate: f64) -> Option<f64> {
+        let remaining_time = self.deadline?.saturating_sub(now).max(WINDOW_DURATION);
+        let rate = self.window_rates.iter().sum::<f64>() / 2.0;
+        let min_rate = (MIN_MEMBER_RATE_FRACTION * member_rate).max(MIN_COPY_RATE_FRACTION * rate);
+        Some(min_rate.max(rate - self.gap_bytes as f64 / remaining_time.as_secs_f64()))
+    }
+}
+
+/// Returns the longest log at which the sender of `report` would have caught up.
+pub(super) fn find_recovered_position(report: &ReportProgress) -> Position {
+    let lag_limits = report.limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
+    let positions = lag_limits.map(|limit| {
+        let reserved_bytes = (TARGET_HEADROOM * get_throttle_bytes(limit)) as u64;
+        Position(limit.position_limit.0.saturating_sub(reserved_bytes))
+    });
+    positions.fold(report.received, Position::min)
+}
+
+#[derive(Debug, Default)]
+pub(in crate::pushback) struct RecoveryPacer {
+    delay_fraction: SmoothedRatio,
+    is_overloaded: bool,
+    /// The log rate since the first of `copies` appeared, while none of them limited it.
+    member_rate: SmoothedRatio,
+    copies: BTreeMap<WorkerId, RecoveringCopy>,
+    limit: Option<(WorkerId, f64)>,
+}
+
+impl RecoveryPacer {
+    /// Returns whether writers have recently been delayed for most of the time.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
+
+    /// Returns the copy that limits writers, and the bytes per second that it allows.
+    pub fn get_limit(&self) -> Option<(WorkerId, f64)> {
+        self.limit
+    }
+
+    /// Returns whether `worker` may slow writers.
+    pub fn is_pacing(&self, worker: WorkerId) -> bool {
+        self.copies.get(&worker).is_some_and(|copy| copy.deadline.is_some())
+    }
+
+    /// Takes a tick of `elapsed`, in which the log grew by `byte_count`.
+    pub fn add_sample(&mut self, elapsed: Duration, byte_count: u64, has_delayed_append: bool) {
+        let seconds = elapsed.as_secs_f64();
+        let delay_seconds = if has_delayed_append { seconds } else { 0.0 };
+        if self.delay_fraction.get_ratio().is_none() {
+            // The appends that waited for an election are no overload.
+            self.delay_fraction.add_sample(0.0, DELAY_FILTER_SECONDS, 0.0);
+        }
+        self.delay_fraction.add_sample(delay_seconds, seconds, seconds / DELAY_FILTER_SECONDS);
+        let min_fraction =
+            if self.is_overloaded { ENDING_DELAY_FRACTION } else { STARTING_DELAY_FRACTION };
+        self.is_overloaded = self.delay_fraction.get_ratio() > Some(min_fraction);
+        if self.copies.is_empty() {
+            self.member_rate = SmoothedRatio::default();
+        } else if self.limit.is_none() {
+            self.member_rate.add_sample(byte_count as f64, seconds, seconds / RATE_FILTER_SECONDS);
+        }
+    }
+
+    /// Takes the report of a worker that is outside the set and behind.
+    pub(super) fn record_report(
+        &mut self,
+        now: Duration,
+        saved: Position,
+        report: &ReportProgress,
+        silence_time: Duration,
+    ) {
+        let position = find_recovered_position(report);
+        let copy = self.copies.entry(report.worker).or_insert(RecoveringCopy {
+            start_time: now,
+            silence_time,
+            position,
+            gap_bytes: 0,
+            window_start: (now, position),
+            window_rates: [0.0; 2],
+            deadline: None,
+        });
+        copy.record_position(now, position);
+        (copy.silence_time, copy.gap_bytes) = (silence_time, saved.bytes_since(position));
+        let needs_help = self.is_overloaded || now >= copy.start_time + UNAIDED_TIMEOUT;
+        // Slower writers free neither the memory nor the disk of a copy that is behind.
+        let may_slow_writers = needs_help
+            && report.scarce_resource.is_none()
+            && self.member_rate.get_ratio().is_some_and(|rate| copy.is_healthy(rate));
+        copy.deadline = may_slow_writers.then(|| copy.deadline.unwrap_or(now + TARGET_DURATION));
+    }
+
+    pub(super) fn remove_copy(&mut self, worker: WorkerId) {
+        self.copies.remove(&worker);
+    }
+
+    /// Forgets silent copies, and computes the result of [`Self::get_limit`].
+    pub(super) fn update_limit(&mut self, now: Duration) {
+        self.copies.retain(|_, copy| now <= copy.silence_time);
+        let member_rate = self.member_rate.get_ratio().unwrap_or(0.0);
+        self.limit = (self.copies.iter())
+            .filter_map(|(&worker, copy)| Some((worker, copy.compute_max_rate(now, member_rate)?)))
+            .min_by(|left, right| left.1.total_cmp(&right.1));
+    }
+}
