@@ -162,8 +162,8 @@ fn copy_that_was_down_for_15_seconds_rejoins_in_30_while_writers_keep_40_percent
 
 #[test]
 fn short_outage_or_fast_copy_costs_writers_little() {
-    check_recovery(Scenario { outage_millis: 400, ..OVERLOAD }, 18_000, 950);
-    check_recovery(Scenario { outage_millis: 2000, ..OVERLOAD }, 18_000, 850);
+    check_recovery(Scenario { outage_millis: 1000, ..OVERLOAD }, 18_000, 900);
+    check_recovery(Scenario { outage_millis: 3000, ..OVERLOAD }, 18_000, 780);
     check_recovery(Scenario { copy_capacity: 2500, ..OVERLOAD }, 18_000, 980);
 }
 
