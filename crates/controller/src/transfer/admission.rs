@@ -44,6 +44,9 @@ pub struct ShardAdmission {
     lag_fraction: f64,
     /// The elapsed time at which the worker last lacked no shard.
     complete_time: Duration,
+    /// Whether the missing shards lack a copy, and writers are being slowed anyway. Spare capacity
+    /// would then never come.
+    pub is_repair_in_overload: bool,
 }
 
 impl ShardAdmission {
@@ -68,15 +71,15 @@ impl ShardAdmission {
         self.complete_time = self.totals.elapsed_time;
     }
 
-    /// Returns whether shards have been missing for so long that their load may slow writers.
-    pub fn is_load_overdue(&self) -> bool {
-        self.totals.elapsed_time >= self.complete_time + DEFERRAL_TIMEOUT
+    /// Returns whether the load of the missing shards may slow writers.
+    pub fn is_load_urgent(&self) -> bool {
+        self.is_repair_in_overload || self.totals.elapsed_time >= self.complete_time + DEFERRAL_TIMEOUT
     }
 
     /// Returns how many shards fit beside the worker's `shard_count`, or the resource that has room
     /// for none.
     pub fn count_admissible_shards(&self, shard_count: u32) -> Result<usize, &'static str> {
-        if self.is_load_overdue() {
+        if self.is_load_urgent() {
             return Ok(usize::MAX);
         }
         let [core_usage, log_share, disk_usage] =
@@ -136,6 +139,13 @@ mod tests {
             assert!(step_count > Some(120), "admitted after {step_count:?} steps");
             admission.reset_deadline();
         }
+    }
+
+    #[test]
+    fn repair_proceeds_at_once_in_an_overload() {
+        let mut admission = ShardAdmission { is_repair_in_overload: true, ..Default::default() };
+        add_load(&mut admission, [0.25, 0.75, 0.0], 0.1, 0.95);
+        assert_eq!(admission.count_admissible_shards(1000), Ok(usize::MAX));
     }
 
     #[test]

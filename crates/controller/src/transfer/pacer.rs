@@ -20,7 +20,8 @@ const MIN_BURST_RATE: f64 = 2e6;
 const MIN_RATE: f64 = 16e6;
 
 /// The highest rate while the loading worker serves reads. It cannot measure the time that a
-/// request waits in a socket while the main thread runs.
+/// request waits in a socket while the main thread runs. An urgent copy has the same bound, which
+/// takes a tenth of its source's core.
 const MAX_SERVING_RATE: f64 = 100e6;
 const MAX_RATE: f64 = 2e9;
 
@@ -45,8 +46,8 @@ pub struct EndLoad {
     pub saved: Position,
     /// Its apply lag, as a fraction of the bound.
     pub lag_fraction: f64,
-    /// See [`super::ShardAdmission::is_load_overdue`]. Only that of the loading worker counts.
-    pub is_load_overdue: bool,
+    /// See [`super::ShardAdmission::is_load_urgent`]. Only that of the loading worker counts.
+    pub is_load_urgent: bool,
 }
 
 impl From<&WorkerStatus> for EndLoad {
@@ -57,7 +58,7 @@ impl From<&WorkerStatus> for EndLoad {
             busy_seconds: status.busy_seconds,
             saved: status.replay.saved,
             lag_fraction: lag_bytes as f64 / status.replay.max_apply_lag_bytes.max(1) as f64,
-            is_load_overdue: false,
+            is_load_urgent: false,
         }
     }
 }
@@ -105,15 +106,16 @@ impl TransferPacer {
         peer: (WorkerId, EndLoad),
         now: Instant,
     ) {
-        let (own_level, is_serving) = self.classify_load(own, now);
-        let (factor, min_rate) = match own_level.max(self.classify_load(peer, now).0) {
+        let is_urgent = own.1.is_load_urgent;
+        let (own_level, is_serving) = self.classify_load(own, is_urgent, now);
+        let (factor, min_rate) = match own_level.max(self.classify_load(peer, is_urgent, now).0) {
             LoadLevel::Idle => (4.0, MIN_RATE),
             LoadLevel::Moderate => (1.25, MIN_BURST_RATE),
             LoadLevel::High => (0.7, MIN_RATE.min(1.25 * self.bytes_per_second)),
             LoadLevel::Saturated => (0.5, MIN_BURST_RATE),
         };
-        let min_rate = if own.1.is_load_overdue { MIN_RATE } else { min_rate };
-        let max_rate = if is_serving { MAX_SERVING_RATE } else { MAX_RATE };
+        let min_rate = if is_urgent { MIN_RATE } else { min_rate };
+        let max_rate = if is_serving || is_urgent { MAX_SERVING_RATE } else { MAX_RATE };
         self.bytes_per_second = (self.bytes_per_second * factor).clamp(min_rate, max_rate);
     }
 
@@ -121,6 +123,7 @@ impl TransferPacer {
     fn classify_load(
         &mut self,
         (id, load): (WorkerId, EndLoad),
+        is_urgent: bool,
         now: Instant,
     ) -> (LoadLevel, bool) {
         let Some((time, previous)) = self.samples.insert(id, (now, load)) else {
@@ -133,6 +136,9 @@ impl TransferPacer {
             > MAX_BUSY_FRACTION * (now - time).as_secs_f64();
         let is_in_burst = load.saved > previous.saved && load.lag_fraction > BURST_LAG_FRACTION;
         let level = match latency {
+            // It takes capacity from writers, but not from reads.
+            _ if is_urgent && latency > Some(TARGET_LATENCY) => LoadLevel::High,
+            _ if is_urgent => LoadLevel::Moderate,
             _ if is_in_burst && load.lag_fraction > MAX_LAG_FRACTION => LoadLevel::Saturated,
             Some(_) if is_busy && is_in_burst => LoadLevel::Saturated,
             Some(latency) if is_busy || latency > TARGET_LATENCY => LoadLevel::High,
@@ -156,10 +162,14 @@ mod tests {
 
     /// Returns the rate after 100 samples. Copying 1 GB/s takes a whole core at each end.
     fn compute_final_rate(conditions: [Conditions; 2]) -> f64 {
+        simulate_copy(conditions, false)
+    }
+
+    fn simulate_copy(conditions: [Conditions; 2], is_load_urgent: bool) -> f64 {
         let mut now = Instant::now();
         let mut pacer = TransferPacer::new(now);
-        let mut ends =
-            [0, 1].map(|index| (WorkerId { index, ..WorkerId::default() }, EndLoad::default()));
+        let load = EndLoad { is_load_urgent, ..EndLoad::default() };
+        let mut ends = [0, 1].map(|index| (WorkerId { index, ..WorkerId::default() }, load));
         for _ in 0..100 {
             now += Duration::from_secs(1);
             for ((_, load), (micros, busy_fraction, lag)) in ends.iter_mut().zip(conditions) {
@@ -188,6 +198,12 @@ mod tests {
         assert_eq!(compute_final_rate([NEW_WORKER, (Some(300), 0.95, 0.85)]), MIN_BURST_RATE);
         assert_eq!(compute_final_rate([NEW_WORKER, (None, 0.2, 0.89)]), MIN_BURST_RATE);
         assert_eq!(compute_final_rate([NEW_WORKER, (Some(300), 0.95, 0.1)]), MIN_RATE);
+    }
+
+    #[test]
+    fn urgent_copy_yields_only_to_the_reads_of_an_overloaded_source() {
+        assert_eq!(simulate_copy([NEW_WORKER, (Some(300), 1.0, 0.95)], true), MAX_SERVING_RATE);
+        assert_eq!(simulate_copy([NEW_WORKER, (Some(3000), 1.0, 0.95)], true), MIN_RATE);
     }
 
     #[test]

@@ -190,7 +190,7 @@ impl<H: Host> Worker<H> {
             );
             problems.push(Problem::new("store_behind_log", Impact::NodeUnavailable, cause));
         }
-        if let Some(cause) = &self.loader.archive_failure {
+        if let Some(cause) = self.loader.get_archive_failure() {
             problems.push(Problem::new("rebuild_failing", Impact::Degraded, cause));
         }
         if self.loader.get_deferral_cause() == Some(DISK_SPACE) {

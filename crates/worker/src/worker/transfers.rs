@@ -52,7 +52,7 @@ impl<H: Host> Worker<H> {
             busy_seconds: self.replay.get_busy_time().as_secs_f64(),
             saved,
             lag_fraction: self.capacity.lag_fraction,
-            is_load_overdue: admission.is_load_overdue(),
+            is_load_urgent: admission.is_load_urgent(),
         };
         let is_memory_exhausted = &|state: &SharedState| state.is_memory_exhausted(&self.io.host);
         while end.is_none_or(|end| end < start + TRANSFER_QUANTUM) {
@@ -88,9 +88,10 @@ impl<H: Host> Worker<H> {
         if state.assignment.loading_count == 0 {
             capacity.admission.reset_deadline();
         }
-        state.store.update_policy(|policy| {
-            policy.prioritizes_deferred_records = capacity.admission.is_load_overdue()
-        });
+        capacity.admission.is_repair_in_overload =
+            state.log.progress.is_overloaded && self.loader.is_repairing();
+        let has_priority = capacity.admission.is_load_urgent() || !state.is_serving();
+        state.store.update_policy(|policy| policy.prioritizes_deferred_records = has_priority);
         capacity.cpu_usage.add_sample(totals.elapsed_time, totals.busy_time);
     }
 }

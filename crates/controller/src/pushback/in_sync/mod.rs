@@ -318,7 +318,8 @@ impl InSyncSet {
         }
         self.set_membership(index, is_in_sync);
         self.set_receive_limit(now, index, receive_limit);
-        if is_in_sync || has_caught_up || report.is_diverged {
+        let is_warming_up = is_pacing && !report.is_serving && report.loading_shard_count == 0;
+        if is_in_sync || report.is_diverged || (has_caught_up && !is_warming_up) {
             self.recovery.remove_copy(report.worker);
         } else {
             self.recovery.record_report(now, saved, report, self.workers[index].silence_time);

@@ -18,7 +18,7 @@ use crate::pushback::lag_bound::get_throttle_bytes;
 const TARGET_DURATION: Duration = Duration::from_secs(15);
 
 /// The minimum rate is the larger of these fractions of the members' rate and of the copy's.
-const MIN_MEMBER_RATE_FRACTION: f64 = 0.42;
+const MIN_MEMBER_RATE_FRACTION: f64 = 0.41;
 const MIN_COPY_RATE_FRACTION: f64 = 0.25;
 
 /// The fraction of the members' rate from which a copy is healthy, and below which it stops being so.
@@ -80,10 +80,10 @@ impl RecoveringCopy {
     }
 
     fn compute_max_rate(&self, now: Duration, member_rate: f64) -> Option<f64> {
-        let remaining_time = self.deadline?.saturating_sub(now).max(WINDOW_DURATION);
+        let remaining_time = self.deadline?.saturating_sub(now);
         let rate = self.window_rates.iter().sum::<f64>() / 2.0;
         let min_rate = (MIN_MEMBER_RATE_FRACTION * member_rate).max(MIN_COPY_RATE_FRACTION * rate);
-        Some(min_rate.max(rate - self.gap_bytes as f64 / remaining_time.as_secs_f64()))
+        Some(min_rate.max(rate - self.gap_bytes.max(1) as f64 / remaining_time.as_secs_f64()))
     }
 }
 

@@ -4,7 +4,10 @@
 //! later position. Shards are copied in batches, each of which starts only if the worker has the
 //! capacity for its records.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod admission;
+mod sources;
+mod survey;
+
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
@@ -18,49 +21,30 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::ShardState;
 
+pub(super) use self::admission::MAX_ADMISSION_DISK_USAGE;
+pub(crate) use self::admission::{DISK_SPACE, MEMORY};
+use self::admission::LoadAdmission;
+use self::sources::{Source, SourceSelector};
+use self::survey::PeerSurvey;
 use super::archive_load::ArchiveLoad;
 use super::batch::{BatchCopy, COPIERS_PER_BATCH};
 use super::peer_probe::PeerProbe;
-use super::source_check::{has_complete_log, is_known_to_start_empty, start_peer_check};
+use super::source_check::start_peer_check;
 use super::step::{Progress, StepContext, TransferError};
 use crate::commits::CommitTicket;
 use crate::log_state::lacks_origin;
 use crate::output::{Call, Output, PendingCall};
 use crate::readiness::Readiness;
-use crate::reads::SHARD_NOT_LOADED_REASON;
 use crate::state::SharedState;
 
 const INITIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_secs(1));
 
-/// How often a load checks whether the store has deleted dropped shards, or the trim limit has fallen.
+/// How often a load checks whether the store has deleted dropped shards or caught up, or the trim limit
+/// has fallen.
 const DROP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long a load waits for spare capacity before it asks again.
 const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A deferral is reported until batches have been admitted for this long.
-const DEFERRAL_REPORT_DURATION: Duration = Duration::from_secs(4);
-
-/// How long an empty store waits for the leader to either keep or trim a log that is still whole.
-const TRIM_DECISION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A serving worker starts no load from the first disk usage on, and cancels one at the second, so
-/// that new shards do not stop its writers.
-pub(super) const MAX_ADMISSION_DISK_USAGE: f64 = 0.98;
-const MAX_LOAD_DISK_USAGE: f64 = 0.99;
-
-/// The same for memory, of which writers are throttled from the first usage on.
-const MAX_ADMISSION_MEMORY_USAGE: f64 = 0.75;
-const MAX_LOAD_MEMORY_USAGE: f64 = 0.85;
-
-/// How long a serving worker waits after it has cancelled a load for lack of disk space or memory.
-const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The cause of a deferral for lack of disk space.
-pub(crate) const DISK_SPACE: &str = "disk space";
-
-/// The cause of a deferral for lack of memory.
-pub(crate) const MEMORY: &str = "memory";
 
 enum Phase {
     /// The store has exactly the assigned shards.
@@ -68,6 +52,7 @@ enum Phase {
     /// Waits for `next_plan_time` to compare the store with the map.
     Planning,
     AskingLeader(PendingCall<Box<ReplicaStatus>>),
+    SurveyingPeers(PeerSurvey),
     /// Checks that a peer can answer at the saved position, before the store is changed.
     CheckingPeer(WorkerId, PendingCall<PageList>),
     CopyingFromPeer(BatchCopy),
@@ -87,8 +72,8 @@ pub(crate) struct ShardLoader {
     shards: Vec<ShardId>,
     /// Those of them that are complete but not yet readable, each with the start of its history.
     copied_shards: Vec<(ShardId, Position)>,
-    /// When a batch last had to wait, and for which resource.
-    deferral: Option<(Instant, &'static str)>,
+    admission: LoadAdmission,
+    sources: SourceSelector,
     /// The leader's status before the current load.
     leader: Box<ReplicaStatus>,
     next_plan_time: Instant,
@@ -96,29 +81,10 @@ pub(crate) struct ShardLoader {
     batch_shard_count: usize,
     pacer: TransferPacer,
     random: fastrand::Rng,
-    /// The peers that have failed their checks since the last retry or new map.
-    failed_peers: BTreeSet<WorkerId>,
-    /// Since when no peer has provided the missing shards.
-    peer_outage_start: Option<Instant>,
-    /// Since when an empty store has waited for [`TRIM_DECISION_TIMEOUT`].
-    trim_wait_start: Option<Instant>,
-    /// Since when each peer has failed all its checks.
-    peer_failure_times: BTreeMap<WorkerId, Instant>,
-    /// The peers' shards that have a damaged page.
-    damaged_copies: BTreeSet<(ShardId, WorkerId)>,
-    /// The shards that peers have reported as not loaded.
-    missing_copies: BTreeSet<(ShardId, WorkerId)>,
     /// Since when shards are missing, and how many were at that time.
     shortfall: Option<(Instant, u32)>,
-    /// The disk usage at which the current load is cancelled.
-    max_disk_usage: f64,
-    disk_full_retry_time: Instant,
-    max_memory_usage: f64,
-    memory_full_retry_time: Instant,
     /// The peers whose outage is the reason for the current load from the archive.
     peer_probe: PeerProbe,
-    /// Why the last load from the archive failed, or found no source, while shards are missing.
-    pub archive_failure: Option<String>,
 }
 
 impl ShardLoader {
@@ -128,32 +94,22 @@ impl ShardLoader {
             phase: end_load(state, &[]),
             shards: Vec::new(),
             copied_shards: Vec::new(),
-            deferral: None,
+            admission: LoadAdmission::default(),
+            sources: SourceSelector::default(),
             leader: Box::default(),
             next_plan_time: now,
             backoff: INITIAL_BACKOFF,
             batch_shard_count: COPIERS_PER_BATCH,
             pacer: TransferPacer::new(now),
             random,
-            failed_peers: BTreeSet::new(),
-            peer_outage_start: None,
-            trim_wait_start: None,
-            peer_failure_times: BTreeMap::new(),
-            damaged_copies: BTreeSet::new(),
-            missing_copies: BTreeSet::new(),
             shortfall: None,
-            max_disk_usage: 1.0,
-            disk_full_retry_time: now,
-            max_memory_usage: f64::INFINITY,
-            memory_full_retry_time: now,
             peer_probe: PeerProbe::new([], now),
-            archive_failure: None,
         }
     }
 
     /// Cancels a load of shards that the worker no longer holds.
     pub fn handle_new_map(&mut self, state: &mut SharedState) {
-        self.failed_peers.clear();
+        self.sources.retry_all_peers();
         let held = &state.assignment.shards.held;
         let is_obsolete = |shard: &ShardId| {
             !held.contains(shard)
@@ -186,17 +142,30 @@ impl ShardLoader {
 
     /// Returns the resource for which the missing shards wait, if they do.
     pub fn get_deferral_cause(&self) -> Option<&'static str> {
-        self.deferral.map(|(_, resource)| resource)
+        self.admission.deferral.map(|(_, resource)| resource)
+    }
+
+    /// Returns why the last load from the archive failed, or found no source, while shards are missing.
+    pub fn get_archive_failure(&self) -> Option<&String> {
+        self.sources.archive_failure.as_ref()
+    }
+
+    /// Returns whether shards are missing while the cluster lacks copies, unlike in a rebalancing.
+    pub fn is_repairing(&self) -> bool {
+        let placement = self.leader.placement.as_ref().filter(|_| self.shortfall.is_some());
+        placement
+            .is_some_and(|status| status.single_copy_shard_count + status.unavailable_shard_count > 0)
     }
 
     /// Returns whether shards are missing, and a burst leaves almost nothing for their copy.
     pub fn is_yielding(&self) -> bool {
-        self.shortfall.is_some() && self.peer_outage_start.is_none() && self.pacer.is_yielding()
+        self.shortfall.is_some() && !self.sources.has_peer_outage() && self.pacer.is_yielding()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
         match &self.phase {
             Phase::Planning => Some(self.next_plan_time),
+            Phase::SurveyingPeers(survey) => Some(survey.deadline),
             Phase::CopyingFromPeer(batch) => batch.get_deadline(),
             _ => None,
         }
@@ -229,19 +198,11 @@ impl ShardLoader {
     }
 
     fn advance_phase(&mut self, context: &mut StepContext) -> Result<Progress, TransferError> {
+        if matches!(self.phase, Phase::CopyingFromPeer(_) | Phase::LoadingFromArchive(_)) {
+            self.admission.check_space(context)?;
+        }
         let (state, now) = (&mut *context.state, context.now);
         self.phase = match &mut self.phase {
-            Phase::CopyingFromPeer(_) | Phase::LoadingFromArchive(_)
-                if state.disk_space.budget.usage >= self.max_disk_usage =>
-            {
-                return Err(TransferError::DiskFull);
-            }
-            Phase::CopyingFromPeer(_) | Phase::LoadingFromArchive(_)
-                if state.store.compute_memory_usage() >= self.max_memory_usage
-                    || (context.is_memory_exhausted)(state) =>
-            {
-                return Err(TransferError::MemoryFull);
-            }
             // Without replay, the copied shards would never catch up.
             Phase::CatchingUp
                 if state.disk_space.budget.is_replay_stopped && !self.copied_shards.is_empty() =>
@@ -253,37 +214,26 @@ impl ShardLoader {
             Phase::AskingLeader(call) => {
                 let Some(result) = call.take_result() else { return Ok(Progress::Blocked) };
                 self.leader = result?;
-                match self.admit_shards(context) {
-                    Some(max_count) => self.choose_source(context.state, max_count, now)?,
-                    None => Phase::Planning,
+                self.plan_next_batch(context)?
+            }
+            Phase::SurveyingPeers(survey) => {
+                if !survey.collect_results(&mut self.sources, now) {
+                    return Ok(Progress::Blocked);
+                }
+                Phase::Planning
+            }
+            Phase::CheckingPeer(peer, call) => {
+                let Some(result) = call.take_result() else { return Ok(Progress::Blocked) };
+                self.sources.record_check(*peer, self.shards[0], result.as_ref().err(), now);
+                if result.is_err() {
+                    Phase::Planning
+                } else {
+                    start_load(state, &self.shards, self.leader.saved, self.leader.horizon, false);
+                    let fallback_peers = self.sources.start_copy(state, *peer, self.shards[0]);
+                    let batch = BatchCopy::new(*peer, &self.shards, fallback_peers.as_deref(), now);
+                    Phase::CopyingFromPeer(batch)
                 }
             }
-            Phase::CheckingPeer(peer, call) => match call.take_result() {
-                None => return Ok(Progress::Blocked),
-                Some(Err(error)) => {
-                    tracing::info!(%peer, %error, "a peer cannot provide shards");
-                    self.failed_peers.insert(*peer);
-                    self.peer_failure_times.entry(*peer).or_insert(now);
-                    if error.0.contains(SHARD_NOT_LOADED_REASON) {
-                        self.missing_copies.insert((self.shards[0], *peer));
-                    }
-                    Phase::Planning
-                }
-                Some(Ok(_)) => {
-                    self.peer_failure_times.remove(peer);
-                    start_load(state, &self.shards, self.leader.saved, self.leader.horizon, false);
-                    self.archive_failure.take_if(|_| state.config.archive.is_none());
-                    let is_last_resort = self.damaged_copies.contains(&(self.shards[0], *peer));
-                    self.peer_outage_start.take_if(|_| !is_last_resort);
-                    let shard = self.shards[0];
-                    let peers = state.assignment.shards.list_peers(shard, state.id);
-                    let other_peers = Vec::from_iter(peers.filter(|other| {
-                        other != peer && self.damaged_copies.contains(&(shard, *other))
-                    }));
-                    let fallback_peers = is_last_resort.then_some(&other_peers[..]);
-                    Phase::CopyingFromPeer(BatchCopy::new(*peer, &self.shards, fallback_peers, now))
-                }
-            },
             Phase::CopyingFromPeer(batch) => {
                 return batch.run_step(context, &mut self.pacer, &mut self.copied_shards);
             }
@@ -312,7 +262,7 @@ impl ShardLoader {
                     && let Some(peer) = self.peer_probe.poll_peer(state, now)
                 {
                     tracing::info!(%peer, "a peer has returned, which ends the load from the archive");
-                    self.failed_peers.remove(&peer);
+                    self.sources.retry_peer(peer);
                     return Ok(Progress::Finished);
                 }
                 return load.run_step(context, &mut self.copied_shards);
@@ -365,6 +315,14 @@ impl ShardLoader {
             self.next_plan_time = *now + DROP_POLL_INTERVAL;
             return Phase::Planning;
         }
+        // More shards would delay the reads of those that it has.
+        if assignment.loading_count > 0
+            && assignment.get_ready_count() > 0
+            && state.readiness == Readiness::CatchingUp
+        {
+            self.next_plan_time = *now + DROP_POLL_INTERVAL;
+            return Phase::Planning;
+        }
         if assignment.loading_count > 0 {
             self.shortfall.get_or_insert((*now, assignment.loading_count));
             return Phase::AskingLeader(state.outbox.start_call(Call::GetLeaderStatus));
@@ -372,174 +330,47 @@ impl ShardLoader {
         if let Some((start, shard_count)) = self.shortfall.take() {
             tracing::info!(worker = state.id.index, shard_count, elapsed = ?*now - start, "loaded shards");
         }
-        (self.peer_outage_start, self.archive_failure, self.backoff) =
-            (None, None, INITIAL_BACKOFF);
-        self.failed_peers.clear();
-        self.damaged_copies.clear();
-        self.missing_copies.clear();
-        self.peer_failure_times.clear();
-        (self.deferral, self.trim_wait_start) = (None, None);
+        (self.sources, self.admission.deferral) = Default::default();
+        self.backoff = INITIAL_BACKOFF;
         Phase::Idle
     }
 
-    /// Returns how many shards the next batch may have, or `None` if it must wait.
-    ///
-    /// A worker that serves nothing limits no writer, and failed reads are worse than slow writers.
-    fn admit_shards(
-        &mut self,
-        StepContext { state, admission, is_memory_exhausted, now, .. }: &StepContext,
-    ) -> Option<usize> {
-        self.deferral.take_if(|(time, _)| *now - *time >= DEFERRAL_REPORT_DURATION);
-        let placement = self.leader.placement.as_ref();
-        let is_urgent = !state.is_serving()
-            || state.assignment.shards.serving.is_empty()
-            || placement.is_some_and(|status| status.unavailable_shard_count > 0);
-        self.max_disk_usage = if is_urgent { 1.0 } else { MAX_LOAD_DISK_USAGE };
-        let budget = state.disk_space.budget;
-        self.max_memory_usage = if is_urgent { f64::INFINITY } else { MAX_LOAD_MEMORY_USAGE };
-        let is_memory_scarce = state.store.compute_memory_usage() >= MAX_ADMISSION_MEMORY_USAGE;
-        let result = if *now < self.memory_full_retry_time
-            || is_memory_exhausted(state)
-            || (is_memory_scarce && !is_urgent)
-        {
-            Err(MEMORY)
-        } else if is_urgent && !budget.is_exhausted() {
-            Ok(usize::MAX)
-        } else if budget.usage >= MAX_ADMISSION_DISK_USAGE || *now < self.disk_full_retry_time {
-            Err(DISK_SPACE)
-        } else {
-            admission.count_admissible_shards(state.assignment.get_ready_count())
+    fn plan_next_batch(&mut self, context: &mut StepContext) -> Result<Phase, TransferError> {
+        let max_shard_count = self.admission.admit_shards(self.leader.placement.as_ref(), context);
+        let (state, now, leader) = (&mut *context.state, context.now, &self.leader);
+        let Some(max_shard_count) = max_shard_count else {
+            self.next_plan_time = now + DEFERRAL_INTERVAL;
+            return Ok(Phase::Planning);
         };
-        if let Err(resource) = result {
-            self.next_plan_time = *now + DEFERRAL_INTERVAL;
-            self.deferral = Some((*now, resource));
-        }
-        result.ok()
-    }
-
-    fn choose_source(
-        &mut self,
-        state: &mut SharedState,
-        max_shard_count: usize,
-        now: Instant,
-    ) -> Result<Phase, TransferError> {
-        let (assigned, leader) = (&state.assignment.shards, &self.leader);
-        self.shards = Vec::from_iter(&assigned.held - &state.store.list_shards().0);
+        self.shards = Vec::from_iter(&state.assignment.shards.held - &state.store.list_shards().0);
         if self.shards.is_empty() {
             return Ok(Phase::Planning);
         }
         // The order is random, so that a shard that cannot be copied does not block the others.
         self.random.shuffle(&mut self.shards);
-        let log_start = state.config.start_position;
-        let has_initial_pages =
-            state.config.archive.is_some() || is_known_to_start_empty(&state.config, leader);
-        let has_whole_log = leader.trimmed.max(state.get_received_position()) <= log_start;
-        let can_replay_whole_log = has_initial_pages && has_whole_log;
-        // A new store of a new cluster replays the log, which needs no peer to be ready. Without an
-        // archive, that lasts until the log may be trimmed. Before that a shard may have no copy at
-        // all, and a store that has skipped ahead to copy the others could never create it.
-        let may_lack_copies = state.config.archive.is_none()
-            && leader.trim_limit <= log_start
-            && (!assigned.serving.is_empty()
-                || leader
-                    .placement
-                    .as_ref()
-                    .is_some_and(|status| status.unavailable_shard_count > 0));
-        let is_new_cluster =
-            can_replay_whole_log && (leader.horizon <= log_start || may_lack_copies);
-        let has_archive_failed = state.config.archive.is_some() && self.archive_failure.is_some();
-        // The leader withdraws its trim limit only after this worker's report that it lacks shards.
-        if state.config.archive.is_none()
-            && can_replay_whole_log
-            && !is_new_cluster
-            && !assigned.serving.is_empty()
-            && now < *self.trim_wait_start.get_or_insert(now) + TRIM_DECISION_TIMEOUT
-        {
-            self.next_plan_time = now + DROP_POLL_INTERVAL;
-            return Ok(Phase::Planning);
-        }
-        let has_outage_timed_out = self
-            .peer_outage_start
-            .is_some_and(|start| now - start >= state.config.rereplication_timeout);
-        let can_peers_repair = has_complete_log(&state.config, leader);
-        let find_peer = |shard: &ShardId| {
-            let is_damaged = |peer: WorkerId| self.damaged_copies.contains(&(*shard, peer));
-            let list_peers = || assigned.list_peers(*shard, state.id);
-            // A page that nothing else provides is lost, and must not cost its shard the second copy.
-            let lacks_intact_copy = |peer: WorkerId| {
-                is_damaged(peer)
-                    || (has_outage_timed_out && self.missing_copies.contains(&(*shard, peer)))
-            };
-            let accepts_damage = state.config.archive.is_none()
-                && !can_peers_repair
-                && list_peers().all(lacks_intact_copy);
-            let peers = list_peers().filter(|peer| !self.failed_peers.contains(peer));
-            let best = peers
-                .map(|peer| (peer, is_damaged(peer)))
-                .min_by_key(|(_, is_damaged)| *is_damaged);
-            best.filter(|(_, is_damaged)| accepts_damage || !is_damaged)
-        };
-        if let Some(source @ (peer, is_last_resort)) =
-            self.shards.iter().find_map(find_peer).filter(|_| !is_new_cluster || has_archive_failed)
-        {
-            self.shards.retain(|shard| find_peer(shard) == Some(source));
-            // Each damaged shard has its own fallback peers.
-            self.shards.truncate(if is_last_resort {
-                1
-            } else {
-                self.batch_shard_count.min(max_shard_count)
-            });
-            let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);
-            return Ok(Phase::CheckingPeer(peer, call));
-        }
-        self.peer_outage_start.get_or_insert(now);
-        if state.config.archive.is_none() {
-            if !can_replay_whole_log {
-                let has_damage =
-                    self.damaged_copies.iter().any(|(shard, _)| self.shards.contains(shard));
-                return Err(if has_damage && can_peers_repair {
-                    self.damaged_copies.clear();
-                    TransferError::UnrepairedSource
-                } else if has_damage {
-                    TransferError::NoIntactSource
-                } else if has_whole_log && state.config.is_imported.is_none() {
-                    TransferError::UnknownImport
-                } else {
-                    TransferError::NoSource
-                });
+        let shard_count = max_shard_count.min(self.batch_shard_count);
+        Ok(match self.sources.choose_source(state, leader, &mut self.shards, shard_count, now)? {
+            Source::Undecided => {
+                self.next_plan_time = now + DROP_POLL_INTERVAL;
+                Phase::Planning
             }
-            start_load(state, &self.shards, log_start, log_start, true);
-            return Ok(Phase::CreatingEmptyShards);
-        }
-        // A load from the archive takes much longer than a copy. So a store that has shards first
-        // waits for each peer that may have a copy to return. In a new cluster, that peer may never
-        // have started.
-        let is_first_load = is_new_cluster || (has_archive_failed && leader.horizon <= log_start);
-        if !is_first_load && !has_outage_timed_out && state.assignment.get_ready_count() > 0 {
-            let rebuilding_peers =
-                BTreeSet::from_iter(self.missing_copies.iter().map(|(_, peer)| *peer));
-            let is_lost = |peer| {
-                rebuilding_peers.contains(&peer)
-                    || self
-                        .peer_failure_times
-                        .get(&peer)
-                        .is_some_and(|start| now - *start >= state.config.rereplication_timeout)
-            };
-            self.shards.retain(|shard| assigned.list_peers(*shard, state.id).all(is_lost));
-            if self.shards.is_empty() {
-                return Err(TransferError::NoPeer);
+            Source::Unknown(copies) => {
+                Phase::SurveyingPeers(PeerSurvey::start(copies, leader.saved, &mut state.outbox, now))
             }
-        }
-        let list_copies =
-            |&shard: &ShardId| assigned.list_peers(shard, state.id).map(move |peer| (peer, shard));
-        let mut silent_copies = BTreeMap::from_iter(
-            self.shards.iter().filter(|_| !is_new_cluster).flat_map(list_copies),
-        );
-        for (_, peer) in self.damaged_copies.iter().chain(&self.missing_copies) {
-            silent_copies.remove(peer);
-        }
-        self.peer_probe = PeerProbe::new(silent_copies, now);
-        Ok(Phase::CheckingArchive(state.outbox.start_call(Call::FindArchiveRange)))
+            Source::Peer(peer) => {
+                let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);
+                Phase::CheckingPeer(peer, call)
+            }
+            Source::Archive(probe) => {
+                self.peer_probe = probe;
+                Phase::CheckingArchive(state.outbox.start_call(Call::FindArchiveRange))
+            }
+            Source::Log => {
+                let log_start = state.config.start_position;
+                start_load(state, &self.shards, log_start, log_start, true);
+                Phase::CreatingEmptyShards
+            }
+        })
     }
 
     fn record_failure(
@@ -551,31 +382,17 @@ impl ShardLoader {
         match (&self.phase, error) {
             (Phase::CopyingFromPeer(batch), TransferError::DamagedPage(page_id)) => {
                 let shard = ShardId::for_page(*page_id, state.config.shard_count);
-                self.damaged_copies.insert((shard, batch.peer));
+                self.sources.damaged_copies.insert((shard, batch.peer));
             }
-            (_, TransferError::DiskFull) => {
-                self.disk_full_retry_time = *now + DISK_FULL_RETRY_INTERVAL;
-                self.batch_shard_count = 1;
-            }
-            (_, TransferError::MemoryFull) => {
-                self.memory_full_retry_time = *now + DISK_FULL_RETRY_INTERVAL;
-                self.batch_shard_count = 1;
-            }
-            (
-                _,
-                TransferError::NoSource
-                | TransferError::NoIntactSource
-                | TransferError::UnrepairedSource
-                | TransferError::UnknownImport,
-            ) => self.archive_failure = Some(error.to_string()),
+            _ if self.admission.record_failure(error, *now) => self.batch_shard_count = 1,
             (Phase::CheckingArchive(_) | Phase::LoadingFromArchive(_), _) => {
-                self.archive_failure = Some(error.to_string());
+                self.sources.archive_failure = Some(error.to_string());
                 // A peer's page may have become readable again.
-                self.damaged_copies.clear();
+                self.sources.damaged_copies.clear();
             }
             _ => {}
         }
-        self.failed_peers.clear();
+        self.sources.retry_all_peers();
         self.next_plan_time = *now + self.backoff.take_delay();
     }
 
