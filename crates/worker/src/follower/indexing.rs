@@ -23,6 +23,9 @@ pub const INDEX_STEP_BYTES: usize = 32 << 10;
 /// faster than replay, which holds a whole chain in memory.
 const MAX_CATCH_UP_BURST_BYTES: usize = 2 << 20;
 
+/// The same in redo time, so that the received position shows the leader how fast it catches up.
+const MAX_CATCH_UP_BURST_COST: Duration = Duration::from_millis(100);
+
 /// What limits indexing, beside the worker's shared state.
 #[derive(Clone, Copy)]
 pub(crate) struct IndexingLimits<'a> {
@@ -40,6 +43,8 @@ pub(super) struct Indexer {
     pub total_time: Duration,
     /// The bytes indexed since the worker was last near the end of the log or had no long chain.
     catch_up_burst_bytes: usize,
+    /// Their redo time.
+    catch_up_burst_cost: Duration,
 }
 
 impl Indexer {
@@ -49,6 +54,7 @@ impl Indexer {
             indexing_time: Duration::ZERO,
             total_time: Duration::ZERO,
             catch_up_burst_bytes: 0,
+            catch_up_burst_cost: Duration::ZERO,
         }
     }
 
@@ -94,11 +100,13 @@ impl Indexer {
     }
 
     fn can_start_step(&mut self, state: &SharedState) -> bool {
-        if self.catch_up_burst_bytes > MAX_CATCH_UP_BURST_BYTES {
+        if self.catch_up_burst_bytes > MAX_CATCH_UP_BURST_BYTES
+            || self.catch_up_burst_cost > MAX_CATCH_UP_BURST_COST
+        {
             if state.store.has_urgent_work() {
                 return false;
             }
-            self.catch_up_burst_bytes = 0;
+            (self.catch_up_burst_bytes, self.catch_up_burst_cost) = Default::default();
         }
         !self.is_quantum_exhausted() && state.store.can_ingest()
     }
@@ -112,7 +120,10 @@ impl Indexer {
         let RecordsHeader { start, end, horizon, .. } = step.header;
         state.log.horizon = state.log.horizon.max(horizon);
         step.header.horizon = horizon.min(state.log.max_horizon);
+        let earlier_cost_nanos = state.store.get_counters().indexed_cost_nanos;
         state.store.ingest(&step)?;
+        self.catch_up_burst_cost +=
+            Duration::from_nanos(state.store.get_counters().indexed_cost_nanos - earlier_cost_nanos);
         state.disk_space.charge_indexed_bytes(step.entries.len() as u64);
         state.log.last_frame_time = now;
         if state.readiness.advance_state(&state.store, state.log.saved, now) {
@@ -121,7 +132,7 @@ impl Indexer {
         self.catch_up_burst_bytes += step.entries.len();
         let own_share = step.entries.len() as f64 / end.bytes_since(start).max(1) as f64;
         if state.log.saved.bytes_since(end) as f64 * own_share < MAX_CATCH_UP_BURST_BYTES as f64 {
-            self.catch_up_burst_bytes = 0;
+            (self.catch_up_burst_bytes, self.catch_up_burst_cost) = Default::default();
         }
         Ok(())
     }

@@ -68,16 +68,26 @@ fn create_worker() -> Worker<StubHost> {
 }
 
 /// Creates the first of the `copy_count` workers of one shard, with the store that `edit_store` leaves.
-#[expect(clippy::disallowed_methods, reason = "only differences from this instant matter")]
 pub(crate) fn create_worker_with(
     copy_count: u32,
     edit_store: impl FnOnce(&mut Store),
 ) -> Worker<StubHost> {
+    create_cluster_worker(ClusterConfig::default(), &[Vec::from_iter(0..copy_count)], edit_store)
+}
+
+/// Creates the worker of server 0, in a cluster in which each shard has these `shard_servers`.
+#[expect(clippy::disallowed_methods, reason = "only differences from this instant matter")]
+pub(crate) fn create_cluster_worker(
+    config: ClusterConfig,
+    shard_servers: &[Vec<u32>],
+    edit_store: impl FnOnce(&mut Store),
+) -> Worker<StubHost> {
+    let shard_count = shard_servers.len() as u32;
     let log_replicas = vec![LogReplicaConfig::default()];
     let policy = "eager".to_owned();
-    let config = ClusterConfig { shard_count: 1, log_replicas, policy, ..ClusterConfig::default() };
+    let config = ClusterConfig { shard_count, log_replicas, policy, ..config };
     let (id, format) = (WorkerId::default(), Arc::new(NativeFormat::default()));
-    let store_config = StoreConfig::new(1, Position(0), 64 << 20);
+    let store_config = StoreConfig::new(shard_count, Position(0), 64 << 20);
     let mut store = SimulatedDisk::default().open_store(store_config, format.clone()).unwrap();
     edit_store(&mut store);
     let settings = WorkerSettings {
@@ -94,9 +104,11 @@ pub(crate) fn create_worker_with(
     let opened = OpenedStore { store, lineage, rebuild_reason, corrupt_store_path };
     let host = StubHost { now: Instant::now(), free_bytes: 1 << 40 };
     let mut worker = Worker::new(settings, opened, host).unwrap();
-    let serving = (0..copy_count).map(|id| WorkerId { server: ServerId(id), index: 0 }).collect();
-    let shards = vec![ShardCopies { serving, ..ShardCopies::default() }];
-    let map = ShardMap { version: 1, shards, ..ShardMap::default() };
+    let shards = shard_servers.iter().map(|servers| ShardCopies {
+        serving: servers.iter().map(|&id| WorkerId { server: ServerId(id), index: 0 }).collect(),
+        ..ShardCopies::default()
+    });
+    let map = ShardMap { version: 1, shards: shards.collect(), ..ShardMap::default() };
     worker.handle_shard_map(AssignedShards::new(Arc::new(map), id));
     worker
 }

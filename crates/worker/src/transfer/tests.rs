@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use surgepage_config::ClusterConfig;
 use surgepage_format::native::{Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::log::ReplicaStatus;
@@ -12,7 +13,8 @@ use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_ent
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::Store;
 
-use crate::follower::tests::{StubHost, create_worker_with};
+use crate::follower::tests::{StubHost, create_cluster_worker, create_worker_with};
+use crate::reads::SHARD_NOT_LOADED_REASON;
 use crate::*;
 
 const PAGE_ID: PageId = PageId::new(1, 0);
@@ -117,4 +119,35 @@ fn empty_store_copies_from_a_peer_only_if_the_leader_will_trim_the_whole_log() {
         assert_eq!(has_asked_peer, !is_limit_withdrawn);
         assert_eq!(worker.get_store().list_shards().0.len(), usize::from(is_limit_withdrawn));
     }
+}
+
+#[test]
+fn shards_without_a_copy_are_loaded_before_those_that_a_peer_serves() {
+    let config = ClusterConfig { archive: Some(Default::default()), ..ClusterConfig::default() };
+    // Server 2 has lost its disk too.
+    let shard_servers = Vec::from_iter((0..64).map(|shard| vec![0, 1 + u32::from(shard == 7)]));
+    let (mut worker, saved) = (create_cluster_worker(config, &shard_servers, |_| {}), Position(100));
+    for _ in 0..20 {
+        for output in run_worker(&mut worker, Duration::from_millis(20)) {
+            let Output::Call(id, call) = output else { continue };
+            let result = match call {
+                Call::GetLeaderStatus => {
+                    let status = ReplicaStatus { saved, horizon: saved, ..Default::default() };
+                    Ok(CallReply::LeaderStatus(status.into()))
+                }
+                Call::ListPages { peer, .. } if peer.server.0 == 2 => {
+                    Err(CallError(SHARD_NOT_LOADED_REASON.to_owned()))
+                }
+                Call::ListPages { .. } => Ok(CallReply::PageList(Default::default())),
+                Call::FindArchiveRange => Ok(CallReply::ArchiveRange(Position(0)..=saved)),
+                Call::StartReconstruction { .. } => {
+                    return assert_eq!(worker.get_store().list_shards().0, [ShardId(7)].into());
+                }
+                _ => continue,
+            };
+            let now = worker.get_host_mut().now;
+            worker.handle_call_result(now, id, result);
+        }
+    }
+    panic!("no load from the archive started");
 }
