@@ -182,7 +182,8 @@ fn copy_slows_no_writer_at_a_load_that_the_members_sustain() {
 #[test]
 fn copy_without_spare_capacity_slows_writers_only_after_the_rated_burst() {
     let scenario = Scenario { offered_rate: 900, copy_capacity: 900, ..OVERLOAD };
-    let outcome = run_scenario(Scenario { bound_millis: 5000, timeout_millis: 1_900_000, ..scenario });
+    let outcome =
+        run_scenario(Scenario { bound_millis: 5000, timeout_millis: 1_900_000, ..scenario });
     assert!(outcome.rejoin_millis > Some(1_800_000) && outcome.write_rate > 890, "{outcome:?}");
 }
 
@@ -199,4 +200,27 @@ fn slow_or_sick_copy_slows_no_writer() {
             "{scenario:?}: {outcome:?}"
         );
     }
+}
+
+#[test]
+fn last_copy_that_is_behind_catches_up_in_under_one_and_a_half_times_its_time_without_writers() {
+    let worker = WorkerId::default();
+    let shard = ShardCopies { serving: vec![worker], ..ShardCopies::default() };
+    let map = ShardMap { shards: vec![shard], ..ShardMap::default() };
+    let (mut received, mut saved, bound) = (Position(0), Position(10_000 * CAPACITY), 1 << 30);
+    let mut limiter = WriteLimiter::<()>::new(Duration::ZERO, received..saved, bound, &map);
+    let catch_up_millis = (0..60_000).step_by(10).find(|millis| {
+        let now = Duration::from_millis(*millis);
+        received = saved.min(received + 10 * CAPACITY);
+        let resource = Resource::ApplyLag;
+        let limit =
+            ResourceLimit { resource, position_limit: received + bound, window_bytes: bound };
+        let report = ReportProgress { worker, received, limits: vec![limit], ..Default::default() };
+        limiter.handle_report(now, saved, &report);
+        limiter.handle_tick(now, saved);
+        let has_caught_up = received == saved;
+        saved = saved + 10 * CAPACITY * u64::from(limiter.try_admit(now, saved, 10 * CAPACITY));
+        has_caught_up
+    });
+    assert!(catch_up_millis.is_some_and(|millis| millis < 15_000), "{catch_up_millis:?}");
 }

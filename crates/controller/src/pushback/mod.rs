@@ -335,7 +335,8 @@ impl<T> WriteLimiter<T> {
         }
         let (worker, limit) = self.find_tightest_limit(log_end)?;
         let rate = self.compute_rate(&limit, log_end);
-        if let Some((worker, _)) = self.workers.recovery.get_limit().filter(|limit| limit.1 <= rate) {
+        if let Some((worker, _)) = self.workers.recovery.get_limit().filter(|limit| limit.1 <= rate)
+        {
             let (worker, resource) = (Some(worker), Resource::ReceiveLag);
             return Some(PushbackStatus { worker, resource, allowed_bytes_per_second: rate });
         }

@@ -73,7 +73,8 @@ impl ShardAdmission {
 
     /// Returns whether the load of the missing shards may slow writers.
     pub fn is_load_urgent(&self) -> bool {
-        self.is_repair_in_overload || self.totals.elapsed_time >= self.complete_time + DEFERRAL_TIMEOUT
+        self.is_repair_in_overload
+            || self.totals.elapsed_time >= self.complete_time + DEFERRAL_TIMEOUT
     }
 
     /// Returns how many shards fit beside the worker's `shard_count`, or the resource that has room

@@ -122,8 +122,9 @@ impl Indexer {
         step.header.horizon = horizon.min(state.log.max_horizon);
         let earlier_cost_nanos = state.store.get_counters().indexed_cost_nanos;
         state.store.ingest(&step)?;
-        self.catch_up_burst_cost +=
-            Duration::from_nanos(state.store.get_counters().indexed_cost_nanos - earlier_cost_nanos);
+        self.catch_up_burst_cost += Duration::from_nanos(
+            state.store.get_counters().indexed_cost_nanos - earlier_cost_nanos,
+        );
         state.disk_space.charge_indexed_bytes(step.entries.len() as u64);
         state.log.last_frame_time = now;
         if state.readiness.advance_state(&state.store, state.log.saved, now) {

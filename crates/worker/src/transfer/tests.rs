@@ -14,7 +14,6 @@ use surgepage_protocol::shard::ShardId;
 use surgepage_store::Store;
 
 use crate::follower::tests::{StubHost, create_cluster_worker, create_worker_with};
-use crate::reads::SHARD_NOT_LOADED_REASON;
 use crate::*;
 
 const PAGE_ID: PageId = PageId::new(1, 0);
@@ -124,9 +123,10 @@ fn empty_store_copies_from_a_peer_only_if_the_leader_will_trim_the_whole_log() {
 #[test]
 fn shards_without_a_copy_are_loaded_before_those_that_a_peer_serves() {
     let config = ClusterConfig { archive: Some(Default::default()), ..ClusterConfig::default() };
-    // Server 2 has lost its disk too.
+    // Server 2 is down too.
     let shard_servers = Vec::from_iter((0..64).map(|shard| vec![0, 1 + u32::from(shard == 7)]));
-    let (mut worker, saved) = (create_cluster_worker(config, &shard_servers, |_| {}), Position(100));
+    let (mut worker, saved) =
+        (create_cluster_worker(config, &shard_servers, |_| {}), Position(100));
     for _ in 0..20 {
         for output in run_worker(&mut worker, Duration::from_millis(20)) {
             let Output::Call(id, call) = output else { continue };
@@ -136,7 +136,7 @@ fn shards_without_a_copy_are_loaded_before_those_that_a_peer_serves() {
                     Ok(CallReply::LeaderStatus(status.into()))
                 }
                 Call::ListPages { peer, .. } if peer.server.0 == 2 => {
-                    Err(CallError(SHARD_NOT_LOADED_REASON.to_owned()))
+                    Err(CallError("connection refused".to_owned()))
                 }
                 Call::ListPages { .. } => Ok(CallReply::PageList(Default::default())),
                 Call::FindArchiveRange => Ok(CallReply::ArchiveRange(Position(0)..=saved)),

@@ -271,7 +271,8 @@ impl InSyncSet {
         } else if is_pacing || (has_caught_up && !state.is_in_sync && self.recovery.is_overloaded())
         {
             // Its long chains would last as long as the overload, unless they limit writers.
-            let mut limits = all_limits.iter().filter(|limit| limit.resource != Resource::PageChain);
+            let mut limits =
+                all_limits.iter().filter(|limit| limit.resource != Resource::PageChain);
             has_caught_up && limits.all(|limit| get_headroom(limit, saved) >= MIN_REJOIN_HEADROOM)
         } else if state.is_silent || (state.report.was_throttling && !state.is_in_sync) {
             // A short absence must not cost the slowest copy its membership during an overload.
@@ -319,10 +320,14 @@ impl InSyncSet {
         self.set_membership(index, is_in_sync);
         self.set_receive_limit(now, index, receive_limit);
         let is_warming_up = is_pacing && !report.is_serving && report.loading_shard_count == 0;
-        if is_in_sync || report.is_diverged || (has_caught_up && !is_warming_up) {
+        if (is_in_sync && report.is_serving)
+            || report.is_diverged
+            || (has_caught_up && !is_warming_up)
+        {
             self.recovery.remove_copy(report.worker);
         } else {
-            self.recovery.record_report(now, saved, report, self.workers[index].silence_time);
+            let silence_time = self.workers[index].silence_time;
+            self.recovery.record_report(now, saved, report, silence_time, is_in_sync);
         }
         interval
     }

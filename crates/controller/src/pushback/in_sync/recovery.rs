@@ -21,6 +21,9 @@ const TARGET_DURATION: Duration = Duration::from_secs(15);
 const MIN_MEMBER_RATE_FRACTION: f64 = 0.41;
 const MIN_COPY_RATE_FRACTION: f64 = 0.25;
 
+/// The fraction of its own rate that a shard's last copy leaves to writers while it refuses reads.
+const LAST_COPY_RATE_FRACTION: f64 = 0.2;
+
 /// The fraction of the members' rate from which a copy is healthy, and below which it stops being so.
 const HEALTHY_RATE_FRACTION: f64 = 0.7;
 const SLOW_RATE_FRACTION: f64 = 0.55;
@@ -43,7 +46,7 @@ const TARGET_HEADROOM: f64 = 0.5;
 /// Without an overload, a copy slows writers only after this time, which exceeds the rated burst.
 const UNAIDED_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 
-/// A worker that is outside the in-sync set, and behind.
+/// A worker that is behind, and is outside the in-sync set or refuses reads.
 #[derive(Debug)]
 struct RecoveringCopy {
     start_time: Duration,
@@ -55,6 +58,8 @@ struct RecoveringCopy {
     window_start: (Duration, Position),
     /// The bytes per second of the last two windows.
     window_rates: [f64; 2],
+    /// Whether it is in the set nevertheless, because a shard has no other copy there.
+    is_last_copy: bool,
     /// When it should have caught up, while it may slow writers.
     deadline: Option<Duration>,
 }
@@ -74,6 +79,7 @@ impl RecoveringCopy {
     fn is_healthy(&self, member_rate: f64) -> bool {
         let [older_rate, newer_rate] = self.window_rates;
         match self.deadline {
+            _ if self.is_last_copy => older_rate.min(newer_rate) > 0.0,
             Some(_) => older_rate.max(newer_rate) > SLOW_RATE_FRACTION * member_rate,
             None => older_rate.min(newer_rate) > HEALTHY_RATE_FRACTION * member_rate,
         }
@@ -82,6 +88,9 @@ impl RecoveringCopy {
     fn compute_max_rate(&self, now: Duration, member_rate: f64) -> Option<f64> {
         let remaining_time = self.deadline?.saturating_sub(now);
         let rate = self.window_rates.iter().sum::<f64>() / 2.0;
+        if self.is_last_copy {
+            return Some(LAST_COPY_RATE_FRACTION * rate);
+        }
         let min_rate = (MIN_MEMBER_RATE_FRACTION * member_rate).max(MIN_COPY_RATE_FRACTION * rate);
         Some(min_rate.max(rate - self.gap_bytes.max(1) as f64 / remaining_time.as_secs_f64()))
     }
@@ -142,13 +151,14 @@ impl RecoveryPacer {
         }
     }
 
-    /// Takes the report of a worker that is outside the set and behind.
+    /// Takes the report of a [`RecoveringCopy`].
     pub(super) fn record_report(
         &mut self,
         now: Duration,
         saved: Position,
         report: &ReportProgress,
         silence_time: Duration,
+        is_last_copy: bool,
     ) {
         let position = find_recovered_position(report);
         let copy = self.copies.entry(report.worker).or_insert(RecoveringCopy {
@@ -158,11 +168,14 @@ impl RecoveryPacer {
             gap_bytes: 0,
             window_start: (now, position),
             window_rates: [0.0; 2],
+            is_last_copy,
             deadline: None,
         });
         copy.record_position(now, position);
         (copy.silence_time, copy.gap_bytes) = (silence_time, saved.bytes_since(position));
-        let needs_help = self.is_overloaded || now >= copy.start_time + UNAIDED_TIMEOUT;
+        copy.is_last_copy = is_last_copy;
+        let needs_help =
+            is_last_copy || self.is_overloaded || now >= copy.start_time + UNAIDED_TIMEOUT;
         // Slower writers free neither the memory nor the disk of a copy that is behind.
         let may_slow_writers = needs_help
             && report.scarce_resource.is_none()

@@ -21,9 +21,9 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardId;
 use surgepage_store::ShardState;
 
+use self::admission::LoadAdmission;
 pub(super) use self::admission::MAX_ADMISSION_DISK_USAGE;
 pub(crate) use self::admission::{DISK_SPACE, MEMORY};
-use self::admission::LoadAdmission;
 use self::sources::{Source, SourceSelector};
 use self::survey::PeerSurvey;
 use super::archive_load::ArchiveLoad;
@@ -153,8 +153,9 @@ impl ShardLoader {
     /// Returns whether shards are missing while the cluster lacks copies, unlike in a rebalancing.
     pub fn is_repairing(&self) -> bool {
         let placement = self.leader.placement.as_ref().filter(|_| self.shortfall.is_some());
-        placement
-            .is_some_and(|status| status.single_copy_shard_count + status.unavailable_shard_count > 0)
+        placement.is_some_and(|status| {
+            status.single_copy_shard_count + status.unavailable_shard_count > 0
+        })
     }
 
     /// Returns whether shards are missing, and a burst leaves almost nothing for their copy.
@@ -354,9 +355,12 @@ impl ShardLoader {
                 self.next_plan_time = now + DROP_POLL_INTERVAL;
                 Phase::Planning
             }
-            Source::Unknown(copies) => {
-                Phase::SurveyingPeers(PeerSurvey::start(copies, leader.saved, &mut state.outbox, now))
-            }
+            Source::Unknown(copies) => Phase::SurveyingPeers(PeerSurvey::start(
+                copies,
+                leader.saved,
+                &mut state.outbox,
+                now,
+            )),
             Source::Peer(peer) => {
                 let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);
                 Phase::CheckingPeer(peer, call)

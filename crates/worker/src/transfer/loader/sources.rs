@@ -74,9 +74,9 @@ impl SourceSelector {
         now: Instant,
     ) {
         let Some(error) = error else {
- self.peer_failure_times.remove(&peer);
- return;
-};
+            self.peer_failure_times.remove(&peer);
+            return;
+        };
         tracing::info!(%peer, %error, "a peer cannot provide shards");
         self.failed_peers.insert(peer);
         self.peer_failure_times.entry(peer).or_insert(now);
@@ -139,6 +139,9 @@ impl SourceSelector {
         }
         let has_outage_timed_out =
             self.peer_outage_start.is_some_and(|start| now - start >= config.rereplication_timeout);
+        // A load from the archive takes much longer than a copy. So a store that has shards first
+        // waits for each peer that may have a copy to return.
+        let is_empty = state.assignment.get_ready_count() == 0;
         let has_archive_failed = has_archive && self.archive_failure.is_some();
         let can_peers_repair = has_complete_log(config, leader);
         let accepts_damage = !has_archive && !can_peers_repair;
@@ -154,8 +157,9 @@ impl SourceSelector {
                     self.has_surveyed = true;
                     return Ok(Source::Unknown(copies));
                 }
-                let is_lost =
-                    |shard: &ShardId| find_peer(shard).is_none() && self.is_lost(state, *shard, now);
+                let is_lost = |shard: &ShardId| {
+                    find_peer(shard).is_none() && (is_empty || self.is_lost(state, *shard, now))
+                };
                 if shards.iter().any(is_lost) {
                     shards.retain(is_lost);
                     return Ok(Source::Archive(self.create_probe(state, shards, now)));
@@ -184,17 +188,19 @@ impl SourceSelector {
             self.archive_failure = Some(error.to_string());
             return Err(error);
         }
-        // A load from the archive takes much longer than a copy. So a store that has shards first
-        // waits for each peer that may have a copy to return. In a new cluster, that peer may never
-        // have started.
+        // In a new cluster, a peer may never have started.
         let is_first_load = is_new_cluster || (has_archive_failed && leader.horizon <= log_start);
-        if !is_first_load && !has_outage_timed_out && state.assignment.get_ready_count() > 0 {
+        if !is_first_load && !has_outage_timed_out && !is_empty {
             shards.retain(|shard| self.is_lost(state, *shard, now));
             if shards.is_empty() {
                 return Err(TransferError::NoPeer);
             }
         }
-        Ok(Source::Archive(self.create_probe(state, if is_new_cluster { &[] } else { shards }, now)))
+        Ok(Source::Archive(self.create_probe(
+            state,
+            if is_new_cluster { &[] } else { shards },
+            now,
+        )))
     }
 
     /// Returns a peer that may provide `shard`, and whether its copy is damaged. Such a copy is

@@ -28,8 +28,12 @@ impl PeerSurvey {
         outbox: &mut Outbox,
         now: Instant,
     ) -> Self {
-        let start_check = |(peer, shard)| (peer, shard, start_peer_check(outbox, peer, shard, saved));
-        Self { calls: copies.into_iter().map(start_check).collect(), deadline: now + SURVEY_TIMEOUT }
+        let start_check =
+            |(peer, shard)| (peer, shard, start_peer_check(outbox, peer, shard, saved));
+        Self {
+            calls: copies.into_iter().map(start_check).collect(),
+            deadline: now + SURVEY_TIMEOUT,
+        }
     }
 
     /// Passes the results that have arrived to `sources`. Returns whether the survey has ended.
