@@ -1,12 +1,11 @@
 //! Measures the CPU time of one store, without sockets or a controller.
 //!
-//! The load is a sixteenth of the full-rate run's burst, in simulated time, with blocking file I/O.
+//! The load is a 32nd of the full-rate run's burst, in simulated time, with blocking file I/O.
 //!
 //! ```sh
-//! TMPDIR=/dev/shm cargo run --release -p surgepage-store --example measure_store
+//! TMPDIR=/dev/shm cargo run --release -p surgepage-store --example measure_store [SPARE_SLOT_FRACTION]
 //! ```
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::hint::black_box;
 use std::os::unix::fs::FileExt;
@@ -27,36 +26,64 @@ use surgepage_store::{
 
 const PAGE_COUNT: u32 = 1_830_000;
 /// The store has the first shard.
-const SHARD_COUNT: u32 = 8;
-const MEMORY_LIMIT_BYTES: u64 = 260_000_000;
+const SHARD_COUNT: u32 = 16;
+const MEMORY_LIMIT_BYTES: u64 = 140_000_000;
 
 const TICKS_PER_SECOND: u64 = 2000;
 const RECORDS_PER_TICK: u16 = 1346;
-const READS_PER_TICK: usize = 8;
+const READS_PER_TICK: usize = 4;
 const TICKS_PER_COMMIT: u64 = 94;
 const LOG_BYTES_PER_SECOND: u64 = 350_000_000;
 const LAG_BYTES: u64 = LOG_BYTES_PER_SECOND * 5 / 4;
 const HISTORY_BYTES: u64 = LOG_BYTES_PER_SECOND * 11 / 2;
 
+/// A longer step was preempted, and is not counted. So builds can be compared on one shared CPU.
+const MAX_STEP_TIME: Duration = Duration::from_micros(500);
+
 const WARM_UP_SECONDS: u64 = 14;
 const MEASURED_SECONDS: u64 = 12;
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Indexing,
+    Reads,
+    Replay,
+    Maintenance,
+    Completions,
+    FileReads,
+    FileWrites,
+}
+
+impl Stage {
+    const ALL: [Self; 7] = [
+        Self::Indexing,
+        Self::Reads,
+        Self::Replay,
+        Self::Maintenance,
+        Self::Completions,
+        Self::FileReads,
+        Self::FileWrites,
+    ];
+}
 
 struct Driver {
     store: Store,
     files: [File; StoreFile::ALL.len()],
     generator: Generator,
     entries: Vec<u8>,
+    /// The disk requests of each [`IoKind`].
+    request_counts: [u64; 3],
     /// The time that each stage has taken, and when the last one ended.
-    stage_times: BTreeMap<&'static str, Duration>,
+    stage_times: [Duration; Stage::ALL.len()],
     stage_start: Instant,
 }
 
 impl Driver {
-    fn new() -> Self {
+    fn new(spare_slot_fraction: f64) -> Self {
         let config = StoreConfig::new(SHARD_COUNT, Position(0), MEMORY_LIMIT_BYTES);
         let mut store =
             SimulatedDisk::default().open_store(config, Arc::new(NativeFormat::default())).unwrap();
-        store.update_policy(|policy| policy.spare_slot_fraction = 0.02);
+        store.update_policy(|policy| policy.spare_slot_fraction = spare_slot_fraction);
         store.add_shards([ShardId(0)]);
         store.finish_loading(ShardId(0), Position(0));
         let mix = RecordMix {
@@ -82,14 +109,17 @@ impl Driver {
             files: std::array::from_fn(|_| tempfile::tempfile().unwrap()),
             generator: generator.unwrap(),
             entries: Vec::new(),
-            stage_times: BTreeMap::new(),
+            request_counts: [0; 3],
+            stage_times: Default::default(),
             stage_start: Instant::now(),
         }
     }
 
-    fn finish_stage(&mut self, name: &'static str) {
+    fn finish_stage(&mut self, stage: Stage) {
         let start = std::mem::replace(&mut self.stage_start, Instant::now());
-        *self.stage_times.entry(name).or_default() += self.stage_start - start;
+        if self.stage_start - start < MAX_STEP_TIME {
+            self.stage_times[stage as usize] += self.stage_start - start;
+        }
     }
 
     fn get_position_before(&self, byte_count: u64) -> Position {
@@ -118,7 +148,7 @@ impl Driver {
         };
         self.stage_start = Instant::now();
         self.store.ingest(&RecordsFrame { header, entries: &self.entries }).unwrap();
-        self.finish_stage("indexing");
+        self.finish_stage(Stage::Indexing);
     }
 
     /// Returns whether there was a request.
@@ -131,10 +161,11 @@ impl Driver {
                 IoKind::Write => file.write_all_at(&request.buffer, request.offset).unwrap(),
                 IoKind::Sync => {}
             }
+            self.request_counts[request.kind as usize] += 1;
             let is_read = request.kind == IoKind::Read;
-            self.finish_stage(if is_read { "file reads" } else { "file writes" });
+            self.finish_stage(if is_read { Stage::FileReads } else { Stage::FileWrites });
             self.store.complete_io(request.tag, request.buffer, true);
-            self.finish_stage("completions");
+            self.finish_stage(Stage::Completions);
             has_worked = true;
         }
         has_worked
@@ -149,7 +180,7 @@ impl Driver {
         requests.into_iter().for_each(|request| self.store.start_read(request, take_reply));
         loop {
             while self.store.run_read_step(take_reply) {}
-            self.finish_stage("reads");
+            self.finish_stage(Stage::Reads);
             if !self.run_io() {
                 return;
             }
@@ -162,10 +193,11 @@ impl Driver {
         }
         let max_position = self.get_position_before(LAG_BYTES);
         loop {
-            while self.store.run_maintenance_step() {}
-            self.finish_stage("maintenance");
+            while self.store.run_maintenance_step() {
+                self.finish_stage(Stage::Maintenance);
+            }
             while self.store.run_urgent_step() || self.store.run_oldest_step(max_position) {
-                self.finish_stage("replay");
+                self.finish_stage(Stage::Replay);
                 self.run_io();
             }
             if !self.run_io() {
@@ -180,7 +212,8 @@ fn find_own_page(block: u32) -> Option<PageId> {
 }
 
 fn main() {
-    let mut driver = Driver::new();
+    let argument = std::env::args().nth(1);
+    let mut driver = Driver::new(argument.map_or(0.02, |text| text.parse().expect("a fraction")));
     for (tick, first_block) in (0..).zip((0..PAGE_COUNT).step_by(1000)) {
         driver.index_batch(BatchSeed::Preload { first_block, record_count: 1000 });
         driver.run_background_work(tick);
@@ -197,7 +230,8 @@ fn main() {
     for tick in 0..(WARM_UP_SECONDS + MEASURED_SECONDS) * TICKS_PER_SECOND {
         if tick == WARM_UP_SECONDS * TICKS_PER_SECOND {
             eprintln!("Measuring {MEASURED_SECONDS} simulated seconds");
-            driver.stage_times.clear();
+            driver.stage_times = Default::default();
+            driver.request_counts = [0; 3];
             earlier = driver.store.get_counters().clone();
         }
         let writer_index = random.draw_below(48);
@@ -228,15 +262,18 @@ fn main() {
     }
     let counters = driver.store.get_counters();
     println!(
-        "Each second: {} images written, {} read, {} runs read, {} cache misses of clients, and these ms of CPU:",
+        "Each second: {} images written, {} read, {} runs read, {} cache misses of clients, {} disk reads, {} disk writes, and these ms of CPU:",
         (counters.images_written - earlier.images_written) / MEASURED_SECONDS,
         (counters.images_read - earlier.images_read) / MEASURED_SECONDS,
         (counters.runs_read - earlier.runs_read) / MEASURED_SECONDS,
         (counters.cache_miss_reads - earlier.cache_miss_reads) / MEASURED_SECONDS,
+        driver.request_counts[IoKind::Read as usize] / MEASURED_SECONDS,
+        driver.request_counts[IoKind::Write as usize] / MEASURED_SECONDS,
     );
     eprintln!("{:?}", driver.store.get_usage());
-    let total_time = driver.stage_times.values().sum();
-    for (name, time) in driver.stage_times.into_iter().chain([("total", total_time)]) {
-        println!("{name:>12} {:4}", time.as_millis() as u64 / MEASURED_SECONDS);
+    let get_millis = |time: Duration| time.as_secs_f64() * 1e3 / MEASURED_SECONDS as f64;
+    for (stage, time) in Stage::ALL.into_iter().zip(driver.stage_times) {
+        print!("{stage:?} {:.1}, ", get_millis(time));
     }
+    println!("total {:.1}", get_millis(driver.stage_times.into_iter().sum()));
 }
