@@ -38,6 +38,11 @@ const MAX_RECORD_BYTES: usize = 4 << 20;
 /// A larger batch of replays leaves the CPU cache before its last page has its turn.
 const PREFETCHED_PAGES: usize = 16;
 
+/// One step of oldest-first replay starts or continues this many tasks, which keeps each stage's
+/// code in the CPU cache. It continues no further task once its records have this cost.
+const TASKS_PER_STEP: usize = 8;
+const MAX_STEP_COST_NANOS: u64 = 60_000;
+
 /// The urgency of a chain of twice the limit.
 const OVERDUE_URGENCY: Urgency = 2;
 
@@ -117,14 +122,14 @@ impl Replay {
         let index = ReplayCause::Age as usize;
         // Unless the newest task waits for the disk, tasks finish while they are in the CPU cache.
         if self.tasks.get(&self.newest_task).is_none_or(|task| !task.state.is_waiting_for_disk())
-            && self.continue_first_task(pages, index)
+            && self.continue_oldest_tasks(pages)
         {
             return true;
         }
         self.is_starting_batch = (self.is_starting_batch
             || self.task_counts[index] + MIN_BATCH_TASK_COUNT <= MAX_TASK_COUNTS[index])
             && self.start_oldest_tasks(pages, max_position);
-        self.is_starting_batch || self.continue_first_task(pages, index)
+        self.is_starting_batch || self.continue_oldest_tasks(pages)
     }
 
     /// Makes `read` start again once replay has shortened the chain before its position.
@@ -243,8 +248,33 @@ impl Replay {
         Duration::from_nanos(cost_nanos.sum())
     }
 
-    /// Returns whether an entry left the age queues.
+    /// Continues up to [`TASKS_PER_STEP`] tasks. Returns whether one could run.
+    fn continue_oldest_tasks(&mut self, pages: &mut Pages) -> bool {
+        let end_cost_nanos = pages.counters.replayed_cost_nanos + MAX_STEP_COST_NANOS;
+        let mut task_count = 0;
+        while task_count < TASKS_PER_STEP
+            && pages.counters.replayed_cost_nanos < end_cost_nanos
+            && self.continue_first_task(pages, ReplayCause::Age as usize)
+        {
+            task_count += 1;
+        }
+        task_count > 0
+    }
+
+    /// Starts about [`TASKS_PER_STEP`] tasks. Returns whether an entry left the age queues.
     fn start_oldest_tasks(&mut self, pages: &mut Pages, max_position: Position) -> bool {
+        let (end_count, mut entry_count) = (self.tasks.len() + TASKS_PER_STEP, 0);
+        while entry_count < TASKS_PER_STEP
+            && self.tasks.len() < end_count
+            && self.start_oldest_entry(pages, max_position)
+        {
+            entry_count += 1;
+        }
+        entry_count > 0
+    }
+
+    /// Returns whether an entry left the age queues.
+    fn start_oldest_entry(&mut self, pages: &mut Pages, max_position: Position) -> bool {
         if !self.can_start_task(pages, ReplayCause::Age) {
             return false;
         }
