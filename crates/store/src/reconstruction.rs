@@ -203,7 +203,7 @@ impl Reconstruction {
         let buffered_records =
             &catalog.get_buffered_records(page)[plan.buffer_offsets[0]..plan.buffer_offsets[1]];
         let runs = plan.get_runs(page);
-        state.records.reserve_exact(
+        state.records = storage.io.take_record_list(
             runs.iter().map(Run::get_length).sum::<usize>() + buffered_records.len(),
         );
         for run in runs {
@@ -319,12 +319,13 @@ impl Reconstruction {
         Some(record.get_cost_nanos())
     }
 
-    /// Gives the page's buffer back to `pages`.
+    /// Gives its buffers back to `pages`.
     #[inline]
     pub fn recycle_buffer(self, pages: &mut Pages) {
         if let PageData::Loaded(buffer) = self.data {
             pages.storage.io.recycle_buffer(buffer);
         }
+        pages.storage.io.recycle_record_list(self.records);
     }
 
     /// Excludes the records of the first and the last run that are outside the needed range.

@@ -19,6 +19,10 @@ pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
 /// The bytes of idle buffers that are kept for each size class.
 const MAX_POOLED_BYTES: usize = 2 << 20;
 
+/// The records of most reconstructions fit in a list of this size, which is reused.
+const POOLED_RECORD_BYTES: usize = 2048;
+const MAX_POOLED_RECORD_LISTS: usize = 64;
+
 const SIZE_CLASS_COUNT: usize = (TRANSFER_BYTES / BLOCK_BYTES).ilog2() as usize + 1;
 
 /// Loads that are at most this far apart share a request.
@@ -68,6 +72,7 @@ pub(crate) struct IoQueue {
     /// The files that were written since a commit last took this set.
     pub unsynced_files: BTreeSet<StoreFile>,
     idle_buffers: [Vec<AlignedBuffer>; SIZE_CLASS_COUNT],
+    idle_record_lists: Vec<Vec<u8>>,
 }
 
 impl IoQueue {
@@ -112,6 +117,26 @@ impl IoQueue {
             && idle_buffers.len() * capacity < MAX_POOLED_BYTES
         {
             idle_buffers.push(buffer);
+        }
+    }
+
+    /// Returns an empty list with room for `byte_count` bytes of records.
+    #[inline]
+    pub fn take_record_list(&mut self, byte_count: usize) -> Vec<u8> {
+        match byte_count {
+            1..=POOLED_RECORD_BYTES => (self.idle_record_lists.pop())
+                .unwrap_or_else(|| Vec::with_capacity(POOLED_RECORD_BYTES)),
+            _ => Vec::with_capacity(byte_count),
+        }
+    }
+
+    #[inline]
+    pub fn recycle_record_list(&mut self, mut records: Vec<u8>) {
+        if records.capacity() == POOLED_RECORD_BYTES
+            && self.idle_record_lists.len() < MAX_POOLED_RECORD_LISTS
+        {
+            records.clear();
+            self.idle_record_lists.push(records);
         }
     }
 
