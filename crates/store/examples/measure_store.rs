@@ -3,7 +3,7 @@
 //! The load is a 32nd of the full-rate run's burst, in simulated time, with blocking file I/O.
 //!
 //! ```sh
-//! TMPDIR=/dev/shm cargo run --release -p surgepage-store --example measure_store [SPARE_SLOT_FRACTION]
+//! TMPDIR=/dev/shm cargo run --release -p surgepage-store --example measure_store [SPARE_SLOT_FRACTION [neighbors]]
 //! ```
 
 use std::fs::File;
@@ -79,11 +79,14 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(spare_slot_fraction: f64) -> Self {
+    fn new(spare_slot_fraction: f64, replays_neighbors: bool) -> Self {
         let config = StoreConfig::new(SHARD_COUNT, Position(0), MEMORY_LIMIT_BYTES);
         let mut store =
             SimulatedDisk::default().open_store(config, Arc::new(NativeFormat::default())).unwrap();
-        store.update_policy(|policy| policy.spare_slot_fraction = spare_slot_fraction);
+        store.update_policy(|policy| {
+            policy.spare_slot_fraction = spare_slot_fraction;
+            policy.replays_neighbors = replays_neighbors;
+        });
         store.add_shards([ShardId(0)]);
         store.finish_loading(ShardId(0), Position(0));
         let mix = RecordMix {
@@ -213,7 +216,10 @@ fn find_own_page(block: u32) -> Option<PageId> {
 
 fn main() {
     let argument = std::env::args().nth(1);
-    let mut driver = Driver::new(argument.map_or(0.02, |text| text.parse().expect("a fraction")));
+    let mut driver = Driver::new(
+        argument.map_or(0.02, |text| text.parse().expect("a fraction")),
+        std::env::args().nth(2).is_some_and(|text| text == "neighbors"),
+    );
     for (tick, first_block) in (0..).zip((0..PAGE_COUNT).step_by(1000)) {
         driver.index_batch(BatchSeed::Preload { first_block, record_count: 1000 });
         driver.run_background_work(tick);
@@ -271,9 +277,22 @@ fn main() {
         driver.request_counts[IoKind::Write as usize] / MEASURED_SECONDS,
     );
     eprintln!("{:?}", driver.store.get_usage());
+    let (read_bytes, written_bytes) = (
+        counters.disk_read_bytes - earlier.disk_read_bytes,
+        counters.disk_written_bytes - earlier.disk_written_bytes,
+    );
+    let request_count = driver.request_counts[IoKind::Read as usize]
+        + driver.request_counts[IoKind::Write as usize];
+    // A model of the test machine's disk.
+    let device_micros = 9.5 * request_count as f64
+        + (0.30 * read_bytes as f64 + 0.44 * written_bytes as f64) / 1024.0;
     let get_millis = |time: Duration| time.as_secs_f64() * 1e3 / MEASURED_SECONDS as f64;
     for (stage, time) in Stage::ALL.into_iter().zip(driver.stage_times) {
         print!("{stage:?} {:.1}, ", get_millis(time));
     }
     println!("total {:.1}", get_millis(driver.stage_times.into_iter().sum()));
+    println!(
+        "Modelled ms of device time: {:.1}",
+        get_millis(Duration::from_secs_f64(device_micros / 1e6))
+    );
 }

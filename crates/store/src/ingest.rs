@@ -8,7 +8,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 
 use crate::IngestError;
-use crate::catalog::{Catalog, Ordinal, SizeChange, Update, Version};
+use crate::catalog::{Catalog, Ordinal, QueueState, SizeChange, Update, Version};
 use crate::location::Content;
 use crate::memory::{Admission, MAX_BUFFER_BYTES};
 use crate::pages::Pages;
@@ -200,6 +200,9 @@ impl Ingest {
         }
         pages.storage.journal.append_record(ordinal, &record, &mut pages.storage.io);
         let page = pages.catalog.add_record(ordinal, &record);
+        if page.queue_state == QueueState::Unqueued {
+            pages.slot_owners.set_owner(page.latest.content, ordinal);
+        }
         pages.backlog.enqueue_page(page, record.position);
         if (buffer_bytes + 1..=page.buffer.get_length()).contains(&MIN_FILLING_BUFFER_BYTES)
             && page.latest.content == Content::ABSENT

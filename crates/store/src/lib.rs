@@ -45,6 +45,7 @@ mod recovery;
 mod recovery_expiry;
 mod replay;
 pub mod simulated_disk;
+mod slot_owners;
 mod status;
 mod storage;
 mod store;

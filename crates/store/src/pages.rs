@@ -18,8 +18,9 @@ use crate::location::Content;
 use crate::memory::{Admission, PageCache};
 use crate::prefetch::prefetch_bytes;
 use crate::record::{get_first_position, split_records, sum_cost_nanos};
+use crate::slot_owners::SlotOwners;
 use crate::storage::{ImageLifetime, Manifest, RunLifetime, Storage};
-use crate::{ShardState, StoreCounters, StorePolicy};
+use crate::{ShardState, StoreConfig, StoreCounters, StorePolicy};
 
 /// Which of a buffer's earlier runs a flush writes again, so that a read needs fewer runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,6 +44,7 @@ pub(crate) struct Pages {
     pub cache: PageCache,
     pub storage: Storage,
     pub backlog: Backlog,
+    pub slot_owners: SlotOwners,
     /// Each version's position and page. Its predecessor expires when the horizon gets there.
     pub expiry_queue: ExpiryQueue,
     /// The memory of [`crate::ingest::Ingest::truncations`].
@@ -61,9 +63,9 @@ impl Pages {
         format: Arc<dyn RecordFormat>,
         catalog: Catalog,
         storage: Storage,
-        policy: StorePolicy,
-    ) -> Self {
-        Self {
+        config: &StoreConfig,
+    ) -> std::io::Result<Self> {
+        Ok(Self {
             format,
             received: manifest.received,
             horizon: manifest.horizon,
@@ -78,9 +80,10 @@ impl Pages {
             retained_truncation_bytes: 0,
             shard_sweeps: BTreeMap::new(),
             damage: DamagedPages::default(),
-            policy,
+            policy: StorePolicy::new(config),
+            slot_owners: SlotOwners::new(config.memory_limit_bytes)?,
             counters: StoreCounters::default(),
-        }
+        })
     }
 
     #[inline]
@@ -147,6 +150,11 @@ impl Pages {
         let state =
             self.catalog.get_shard_state(self.get_shard(self.catalog.table.get_page_id(ordinal)));
         matches!(state, ShardState::Ready { .. } | ShardState::Backfilling { .. })
+    }
+
+    pub fn is_ready(&self, ordinal: Ordinal) -> bool {
+        let shard = self.get_shard(self.catalog.table.get_page_id(ordinal));
+        matches!(self.catalog.get_shard_state(shard), ShardState::Ready { .. })
     }
 
     /// Returns the oldest position that a future or a waiting read can need.

@@ -23,6 +23,10 @@ pub struct StorePolicy {
     /// Whether pending records of ready shards may leave memory without being replayed. Each spill
     /// costs the reads of its page one more disk read, beside that of the image.
     pub allows_spilling: bool,
+    /// Whether oldest-first replay also takes the pending pages next to a due page on disk. That
+    /// saves a third of its disk reads but costs images and CPU time, so set it only while the disk is busy. See
+    /// `journal/design/store/neighbor-replay.md`.
+    pub replays_neighbors: bool,
     /// Whether the records of [`crate::Store::has_deferred_records`] get every second turn of
     /// oldest-first replay, so that a constant overload cannot starve them.
     pub prioritizes_deferred_records: bool,
@@ -38,6 +42,7 @@ impl StorePolicy {
             allows_unbudgeted_replay: true,
             allows_compaction: true,
             allows_spilling: true,
+            replays_neighbors: false,
             prioritizes_deferred_records: false,
         }
     }

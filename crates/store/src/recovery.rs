@@ -24,7 +24,7 @@ use crate::storage::{
     MANIFEST_FILE_BYTES, Manifest, Storage, StoreFile, StoredManifest, decode_stripe,
     get_slot_offset, read_journal,
 };
-use crate::{OpenError, StoreConfig, StorePolicy};
+use crate::{OpenError, StoreConfig};
 
 /// A smaller store would waste a large share of its last huge pages.
 const MIN_JOURNAL_BYTES_FOR_HUGE_PAGES: u64 = 128 << 20;
@@ -66,7 +66,7 @@ pub(crate) fn recover_pages(
 ) -> Result<(Pages, SweepMarks), OpenError> {
     check_last_writes(manifest, disk)?;
     let (catalog, storage, marks) = recover_catalog(manifest, config, None, disk)?;
-    let mut pages = Pages::new(manifest, format, catalog, storage, StorePolicy::new(config));
+    let mut pages = Pages::new(manifest, format, catalog, storage, config)?;
     let run_bytes = index_pages(&mut pages, manifest)?;
     for shard in (0..manifest.shard_count).map(ShardId) {
         if pages.catalog.get_shard_state(shard) == ShardState::Absent {

@@ -18,6 +18,10 @@ use crate::reads::ReadQueue;
 use crate::state::SharedState;
 use crate::store_io::StoreIo;
 
+/// The controller raises the spare slots with the disk's load. From this value on, disk operations
+/// are worth more than images and CPU time.
+const BUSY_DISK_SPARE_FRACTION: f64 = 0.9;
+
 pub(crate) struct ReplayDriver {
     controller: ReplayController,
     /// The zero of the controller's clock.
@@ -158,6 +162,7 @@ impl ReplayDriver {
         let is_replay_stopped = state.disk_space.budget.is_replay_stopped;
         state.store.update_policy(|policy| {
             policy.spare_slot_fraction = controller.compute_spare_slot_fraction(&sample);
+            policy.replays_neighbors = policy.spare_slot_fraction >= BUSY_DISK_SPARE_FRACTION;
             policy.chain_limit = plan.chain_limit.filter(|_| !is_replay_stopped);
             policy.allows_spilling = plan.allows_spilling;
         });

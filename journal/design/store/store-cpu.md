@@ -95,3 +95,37 @@ in `socket-cpu.md`. That is less than the loop promised. With all 32 virtual CPU
 about half as fast as in the loop. I guessed that the VM has only 16 physical cores, but 32 copies of a
 compute-bound cipher each ran at 82% of the speed of one. The rest is probably caches and TLBs, which the TCP
 stack keeps flushing; I did not establish that.
+
+## A second attempt on 0.2.0: the floor is in address translation
+
+The goal was an image at 6 us instead of 9.5, and a record at 0.15 us instead of 0.3. **It was missed: two levers gave about 3%, and the table of [neighbor replay](neighbor-replay.md) took that back.** Three pairs ended at 0.0, +0.1 and +0.8%.
+
+**Method.** Two builds of `measure_store` run at once, pinned to the *same* CPU, and steps that were preempted are not counted. On a Zen 5 VM with a load average of 50 to 140,
+one build took 188 to 480 ms for each simulated second, but the unchanged stages of a pair agreed within about 1%, and 2% at worst. Each row below is one such pair.
+
+| One simulated second: 20,000 images, 168,000 records, 8,000 reads | ms, of 220 | For each |
+|---|--:|---|
+| File reads | 54 | 2.7 us. One system call for 3 of 4 images, and for each client miss. |
+| File writes | 56 | 1.05 us for each 4 KiB, journal and runs included |
+| Replay | 38 | 1.9 us: 8 records, one run, two journal entries, one or two copies and one checksum |
+| Completions | 9 | 0.45 us, half of it the checksum |
+| Maintenance | 24 | 1.2 us an image, for expiry and journal compaction |
+| Indexing | 26 | 0.15 us a record, and 0.47 when other programs compete for the L3 cache |
+| Reads | 14 | |
+
+Half is in the kernel, where tmpfs's lookup of each 4 KiB page costs more than its copy. All checksums of images and runs are 4%, and all of the store's own copies 9%, spread over ten callers.
+No line of the store has over 2%, and the largest ones are prefetch instructions.
+
+| Lever | CPU time of the store | Verdict |
+|---|--:|---|
+| Start, and then finish, 8 tasks in each step | -2.2% | Kept |
+| Reuse the record list of a reconstruction | -0.9% | Kept |
+| `ActivePage` aligned to 128 bytes, so that indexing loads one line instead of three | +0.2% | Not kept |
+| Prefetch 1 KiB ahead in the buffers of the journal and the runs | 0.0% | Not kept |
+| Serialize updates without `memcpy` | -0.3% | Not kept |
+| Huge pages for every table and the heap | -2.9%; indexing -9% | Not kept, because of [their faults](page-faults.md). Tables that grow while no client reads could have them safely. |
+| A compaction cycle of 32 instead of 8 times the catalog | -0.8%; maintenance -29% | Not kept. The journal's file was still growing, so the steady gain may be 3%. A restart would read up to four times as much, which was not timed. |
+| 50% spare slots, for half as many writes | -2.0% | Not changed. A busy disk gets them already. |
+
+The wrong guess was that cache lines are the cost. Fewer lines gained nothing while larger pages did, which suggests TLB misses: a smaller page state then pays only if it touches fewer 4 KiB pages.
+Even free user code would leave 5 us for each image on tmpfs. So the remaining large lever is the number of images, which the lag sets.

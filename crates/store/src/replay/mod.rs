@@ -2,6 +2,7 @@
 //! most one task.
 
 mod mismatch_timer;
+mod selection;
 mod task;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -10,12 +11,12 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use hashbrown::HashMap;
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::shard::STRIPE_PAGES;
 
 use self::mismatch_timer::MismatchTimer;
+use self::selection::list_pages_to_replay;
 pub(crate) use self::task::ReplayCause;
-use self::task::{MIN_DENSE_STRIPE_PAGES, ReplayTask};
-use crate::catalog::{ActivePage, Ordinal, ShardState, Urgency, list_ordinals};
+use self::task::ReplayTask;
+use crate::catalog::{ActivePage, Ordinal, Urgency};
 use crate::pages::Pages;
 use crate::read::OpenRead;
 use crate::reconstruction::{LoadedData, MAX_RETRY_COUNT};
@@ -207,7 +208,7 @@ impl Replay {
     /// Returns the position up to which every record of the ready shards is in a version.
     pub fn get_replayed_position(&self, pages: &Pages) -> Position {
         let running_positions = (self.iterate_running_pages(pages))
-            .filter(|page| page.oldest_pending > self.applied || is_ready(pages, page.ordinal))
+            .filter(|page| page.oldest_pending > self.applied || pages.is_ready(page.ordinal))
             .map(|page| page.oldest_pending);
         let queued_position =
             pages.backlog.peek_oldest_entry(&pages.catalog.table).map(|entry| entry.0);
@@ -243,7 +244,7 @@ impl Replay {
                 .filter(|ordinal| !self.has_task(*ordinal))
                 .chain(self.tasks.keys().copied())
                 .filter_map(|ordinal| table.get_active(ordinal))
-                .filter(|page| page.urgency >= OVERDUE_URGENCY && is_ready(pages, page.ordinal))
+                .filter(|page| page.urgency >= OVERDUE_URGENCY && pages.is_ready(page.ordinal))
                 .map(|page| page.pending_cost_nanos);
         Duration::from_nanos(cost_nanos.sum())
     }
@@ -285,13 +286,17 @@ impl Replay {
             return false;
         };
         let Some((position, ordinal)) = entry else { return true };
-        debug_assert!(position > self.applied || !is_ready(pages, ordinal));
+        debug_assert!(position > self.applied || !pages.is_ready(ordinal));
         self.prefetched_count = self.prefetched_count.saturating_sub(1);
         if !pages.can_replay(ordinal) {
             pages.backlog.block_page(pages.catalog.table.activate_page(ordinal), position);
             return true;
         }
-        for ordinal in list_pages_to_replay(pages, ordinal) {
+        let ordinals = list_pages_to_replay(pages, ordinal);
+        if ordinals.len() > 1 {
+            pages.prefetch_pages(&ordinals);
+        }
+        for ordinal in ordinals {
             // A shard that catches up does not take the pace of the ready ones.
             pages.counters.oldest_replays += u64::from(position > self.applied);
             self.start_task(pages, ordinal, ReplayCause::Age, None);
@@ -369,11 +374,6 @@ impl Replay {
     }
 }
 
-fn is_ready(pages: &Pages, ordinal: Ordinal) -> bool {
-    let shard = pages.get_shard(pages.catalog.table.get_page_id(ordinal));
-    matches!(pages.catalog.get_shard_state(shard), ShardState::Ready { .. })
-}
-
 #[inline]
 fn get_queue_index(task: &ReplayTask) -> usize {
     match task.cause {
@@ -387,7 +387,7 @@ fn get_queue_index(task: &ReplayTask) -> usize {
 pub(crate) fn sample_backlog(pages: &Pages, sample_count: usize) -> Vec<(Position, u64)> {
     let table = &pages.catalog.table;
     let samples = pages.backlog.sample_entries(table, sample_count);
-    // A page of a dense stripe is replayed with the oldest one of that stripe.
+    // A page is replayed with the oldest one of its dense stripe, or of its neighbors.
     let mut positions = Vec::from_iter(samples.iter().map(|&(position, ordinal, _)| {
         let ordinals = list_pages_to_replay(pages, ordinal).into_iter();
         let positions = ordinals.filter_map(|other| table.get_oldest_pending(other));
@@ -395,17 +395,6 @@ pub(crate) fn sample_backlog(pages: &Pages, sample_count: usize) -> Vec<(Positio
     }));
     positions.sort_unstable();
     positions.into_iter().zip(samples.iter().map(|&(.., page_count)| page_count)).collect()
-}
-
-/// Returns the page, or all the pending pages of its stripe if that is dense.
-fn list_pages_to_replay(
-    pages: &Pages,
-    ordinal: Ordinal,
-) -> ArrayVec<Ordinal, { STRIPE_PAGES as usize }> {
-    let (table, stripe) = (&pages.catalog.table, list_ordinals(ordinal / STRIPE_PAGES));
-    let is_dense = table.get_pending_count(ordinal) >= MIN_DENSE_STRIPE_PAGES;
-    let candidates = if is_dense { stripe } else { ordinal..ordinal + 1 };
-    candidates.filter(|other| table.get_oldest_pending(*other).is_some()).collect()
 }
 
 /// Makes the next oldest-first replays up to `max_position` cheaper. Returns how many.

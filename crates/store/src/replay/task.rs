@@ -3,6 +3,7 @@
 use surgepage_format::Position;
 
 use super::mismatch_timer::MismatchTimer;
+use super::selection::MIN_DENSE_STRIPE_PAGES;
 use crate::catalog::{ActivePage, Ordinal, PageChange, QueueState, Version};
 use crate::location::Content;
 use crate::memory::Admission;
@@ -17,9 +18,6 @@ use crate::storage::{ImageLifetime, IoPriority, LoadOwner, RunLifetime};
 /// A page with this many buffered records will probably be rewritten soon.
 const MIN_SHORT_LIVED_RECORDS: usize = 3;
 
-/// A stripe with this many pending pages is replayed as a whole, in a few large transfers.
-pub(super) const MIN_DENSE_STRIPE_PAGES: u8 = 24;
-
 /// Why a task started.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReplayCause {
@@ -27,7 +25,7 @@ pub(crate) enum ReplayCause {
     LongChain,
     /// The page's buffer must leave memory. The task runs as maintenance.
     Memory,
-    /// The page has the oldest pending record, or shares a dense stripe with that page.
+    /// The page has the oldest pending record, or shares disk reads with that page.
     Age,
 }
 

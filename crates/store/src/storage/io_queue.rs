@@ -26,7 +26,8 @@ const MAX_POOLED_RECORD_LISTS: usize = 64;
 const SIZE_CLASS_COUNT: usize = (TRANSFER_BYTES / BLOCK_BYTES).ilog2() as usize + 1;
 
 /// Loads that are at most this far apart share a request.
-const MAX_GAP_BYTES: u64 = 2 * PAGE_SIZE as u64;
+pub(crate) const MAX_GAP_SLOTS: u32 = 3;
+const MAX_GAP_BYTES: u64 = MAX_GAP_SLOTS as u64 * PAGE_SIZE as u64;
 
 slotmap::new_key_type! {
     pub(crate) struct ReadId;

@@ -21,7 +21,9 @@ pub use io::{
     StoreFile,
 };
 pub(crate) use io::{IoPurpose, TRANSFER_BYTES};
-pub(crate) use io_queue::{IoQueue, Load, LoadOwner, MAX_UNFINISHED_WRITE_BYTES, ReadId};
+pub(crate) use io_queue::{
+    IoQueue, Load, LoadOwner, MAX_GAP_SLOTS, MAX_UNFINISHED_WRITE_BYTES, ReadId,
+};
 pub(crate) use journal::{
     Entry, Journal, JournalCursor, compute_salted_checksum, decode_stripe, read_journal,
 };

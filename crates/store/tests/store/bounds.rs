@@ -75,6 +75,29 @@ fn history_costs_its_log_and_one_image_for_each_page() {
     assert!(usage.disk_bytes - usage.reusable_disk_bytes < max_bytes, "{usage:?}");
 }
 
+/// Returns the disk reads and the images of oldest-first replay, and checks every page.
+fn replay_uniform_records(replays_neighbors: bool) -> (u64, u64) {
+    const PAGE_COUNT: u32 = 8000;
+    let mut harness = create_loaded_harness(19, 8 << 20, PAGE_COUNT);
+    harness.store.update_policy(|policy| policy.replays_neighbors = replays_neighbors);
+    (0..400).for_each(|_| run_round(&mut harness, PAGE_COUNT, 50, 400_000));
+    let counts = (harness.read_request_count, harness.store.get_counters().images_written);
+    harness.apply_everything();
+    harness.restart(true);
+    for page_id in harness.list_page_ids() {
+        harness.read_page(page_id, harness.log.end).unwrap();
+    }
+    counts
+}
+
+#[test]
+fn neighbor_replay_trades_a_few_images_for_many_disk_reads() {
+    let (plain_reads, plain_images) = replay_uniform_records(false);
+    let (reads, images) = replay_uniform_records(true);
+    assert!(4 * reads < 3 * plain_reads, "{reads} reads instead of {plain_reads}");
+    assert!(10 * images < 11 * plain_images, "{images} images instead of {plain_images}");
+}
+
 /// Returns the images for each write, and the free bytes in the files for each log byte.
 fn replay_skewed_records(has_lease: bool) -> (f64, f64) {
     const PAGE_COUNT: u32 = 20_000;

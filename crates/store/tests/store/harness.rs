@@ -66,6 +66,8 @@ pub struct Harness {
     pub is_read_failure_silent: bool,
     /// Every read that includes this offset of the image file fails.
     pub unreadable_image_offset: Option<u64>,
+    /// The disk reads that [`Self::complete_request`] has completed.
+    pub read_request_count: u64,
     unfinished_requests: Vec<IoRequest>,
 }
 
@@ -90,6 +92,7 @@ impl Harness {
             failing_read_count: 0,
             is_read_failure_silent: false,
             unreadable_image_offset: None,
+            read_request_count: 0,
             unfinished_requests: Vec::new(),
         };
         harness.commit();
@@ -137,6 +140,7 @@ impl Harness {
         };
         let mut request = self.unfinished_requests.swap_remove(index);
         self.disk.execute_request(&mut request);
+        self.read_request_count += u64::from(request.kind == IoKind::Read);
         let has_failed = request.kind == IoKind::Read && self.failing_read_count > 0;
         self.failing_read_count -= u32::from(has_failed);
         let range = request.offset..request.offset + request.buffer.len() as u64;

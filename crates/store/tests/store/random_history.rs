@@ -210,6 +210,7 @@ impl RandomRun {
         let limit_micros = [None, Some(20), Some(250), Some(250), Some(100_000)][random.usize(..5)];
         store.update_policy(|policy| policy.chain_limit = limit_micros.map(Duration::from_micros));
         let replay_share = random.u32(..400);
+        store.update_policy(|policy| policy.replays_neighbors = replay_share % 2 == 0);
         let mut draw_flag = || random.u8(..4) == 0;
         store.update_policy(|policy| policy.allows_spilling = !draw_flag());
         store.update_policy(|policy| {

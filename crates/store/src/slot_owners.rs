@@ -1,0 +1,49 @@
+//! Maps image slots to pending pages, so that replay can find a page's neighbors on disk.
+//!
+//! The table is only a hint. It is never cleared, slots may share an entry, and a restart empties
+//! it. So a caller must check that the page still has that slot.
+
+use crate::location::Content;
+use crate::memory::Reservation;
+use crate::ordinal::Ordinal;
+
+/// The table takes at most this fraction of the memory limit.
+const LIMIT_BYTES_PER_TABLE_BYTE: u64 = 128;
+
+const ENTRY_BYTES: usize = size_of::<Ordinal>();
+
+pub(crate) struct SlotOwners {
+    memory: Reservation,
+    /// A power of two, minus 1.
+    index_mask: u32,
+    /// The entries from here on have never been written, and take no memory.
+    used_count: usize,
+}
+
+impl SlotOwners {
+    pub fn new(memory_limit_bytes: u64) -> std::io::Result<Self> {
+        let max_bytes = (memory_limit_bytes / LIMIT_BYTES_PER_TABLE_BYTE).min(1 << 32);
+        let index_mask = (1 << (max_bytes / ENTRY_BYTES as u64).max(1).ilog2()) - 1;
+        Ok(Self { memory: Reservation::new(max_bytes)?, index_mask, used_count: 0 })
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.used_count * ENTRY_BYTES
+    }
+
+    /// Records that the page at `ordinal` has `content`, if that is an image.
+    #[inline]
+    pub fn set_owner(&mut self, content: Content, ordinal: Ordinal) {
+        if let Some(slot) = content.get_slot() {
+            let index = (slot & self.index_mask) as usize;
+            self.memory.as_chunks_mut().0[index] = ordinal.to_ne_bytes();
+            self.used_count = self.used_count.max(index + 1);
+        }
+    }
+
+    /// Returns a page that exists in the page table, if that has any.
+    #[inline]
+    pub fn get_owner(&self, slot: u32) -> Ordinal {
+        Ordinal::from_ne_bytes(self.memory.as_chunks().0[(slot & self.index_mask) as usize])
+    }
+}

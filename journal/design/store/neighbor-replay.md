@@ -1,0 +1,39 @@
+# Replaying a page's neighbors on disk
+
+## Problem
+
+In month-end's burst with the 105 GB bound, replay's reads of base images are 475,000 of 680,000 disk operations a second, and half of the device's time.
+Each fetches one 8 KiB slot, although other pending pages lie next to it and fall due within one lag. On the test disk an operation costs about 9.5 us,
+and one more slot in it 2.4 us.
+
+## Design
+
+When oldest-first replay takes a page that is not cached, it walks the slots on both sides. It takes every pending, uncached page of a ready shard,
+across gaps of up to 3 slots and within one 128 KiB transfer. The I/O queue already merges such loads. Each page is verified and versioned as before.
+
+| Question | Choice | Reason |
+|---|---|---|
+| Slot to page | A direct-mapped table, written when a page becomes pending, and checked against the catalog on use | It is only a hint, so it needs no journal entry and no recovery. It takes at most 1/128 of the memory limit. A table written with each image would know no cold page after a restart. |
+| When | While the controller asks for at least 90% of spare slots, which means background requests in flight for 9% of the time | It costs images and CPU time, so a fast or idle disk must not pay for it. The same signal already trades space for disk time. |
+| How young a neighbor may be | 30% of the due page's age | With 10%, the test with uniform writes had 13% more images. |
+
+The backlog that a restart recovers has no entries, so it is replayed page by page. So is any backlog while the disk is over 90% full.
+
+## Measurements
+
+`measure_store 1.0 [neighbors]`, for each simulated second. The counts are deterministic. Device time is modelled: 9.5 us for an operation, plus 0.30 us for each KiB read or 0.44 written.
+About 4,500 of the reads are clients' misses.
+
+| Minimum age | Images | Disk reads | Disk writes | All operations | Device ms |
+|---|--:|--:|--:|--:|--:|
+| Off | 19,997 | 19,872 | 4,734 | 1 | 370 |
+| **30%** | 20,471 | 15,196 | 4,877 | 0.82 | 346 |
+| 10% | 20,700 | 14,466 | 4,942 | 0.79 | 343 |
+| 0 | 20,823 | 14,149 | 4,974 | 0.78 | 343 |
+
+The goal was a quarter fewer operations, and this load misses it. A prototype with a span of 16 slots each way halved replay's reads in a whole cluster behind an emulated device,
+for 8% more images and a gain of 1.11. Here the gain is 1.07. A possible reason is that most cold pages of this short run are still in their preloaded order, where few are pending. This version was not run on a real disk.
+
+On tmpfs, with a minimum age of 30%, the store's CPU time rose by 5 and 7% in two runs, mostly in replay's search of the slots. Prefetching the nearest candidates did not clearly change that.
+Writing the table also adds 8 to 10% to indexing while neighbor replay is off, which is not fixed yet.
+Fewer reads save nothing there, because that kernel path costs by the 4 KiB page and not by the call.
