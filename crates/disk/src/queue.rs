@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -240,7 +240,11 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
                 count_finished_bytes(operation, buffer, job.finished_bytes, byte_count)?;
             Ok(())
         });
-        if result.is_ok() && job.finished_bytes < length {
+        let needs_another_call = match &result {
+            Ok(()) => job.finished_bytes < length,
+            Err(error) => matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted),
+        };
+        if needs_another_call {
             self.select_queue(&job).push_front(job);
         } else {
             self.completions.push_back(Completion { request: job.request, result });
@@ -266,5 +270,34 @@ fn count_transfer(counters: &mut DiskCounters, operation: Operation, byte_count:
     } else if operation.is_write() {
         counters.write_count += 1;
         counters.written_bytes += byte_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+    use crate::{AlignedBuffer, BLOCK_BYTES, DiskFile};
+
+    #[tokio::test]
+    async fn part_that_fails_with_eagain_or_eintr_is_repeated() {
+        let directory = tempfile::tempdir().unwrap();
+        for errno in [Errno::AGAIN, Errno::INTR] {
+            let file = DiskFile::open(&directory.path().join(errno.to_string())).unwrap();
+            let engine = Engine::choose_for_directory(directory.path()).unwrap();
+            let mut disk = Disk::new(engine, || None).unwrap();
+            let (operation, priority) = (Operation::Write, Priority::Foreground);
+            let buffer = AlignedBuffer::new(BLOCK_BYTES);
+            let request = Request { file: file.clone(), operation, priority, offset: 0, buffer };
+            let (part_bytes, part_start_time) = (BLOCK_BYTES, Instant::now());
+            let job =
+                Job { request, is_paced: false, finished_bytes: 0, part_bytes, part_start_time };
+            disk.in_flight_count += 1;
+            disk.finish_part((job, Err(errno.into())), part_start_time);
+            disk.wait_for_completion().await;
+            disk.take_completion().unwrap().result.unwrap();
+            assert_eq!(file.get_length().unwrap(), BLOCK_BYTES as u64);
+        }
     }
 }

@@ -6,7 +6,7 @@
 use std::io;
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use io_uring::{IoUring, opcode, squeue, types};
 use rustix::io::ReadWriteFlags;
@@ -19,17 +19,23 @@ use crate::job::{FinishedPart, Job};
 /// The limit on operations in flight.
 pub(crate) const MAX_IN_FLIGHT: usize = 512;
 
-/// A submission sleeps while the device's queue is full. So from this many operations in flight,
-/// or after a read of this latency, the kernel's threads submit instead of the caller's.
+/// A submission sleeps while the device's queue is full. So the caller's thread submits only with
+/// fewer operations in flight than this, and only if the device has finished a transfer that started
+/// within this age. Otherwise the kernel's threads do, which costs a thread switch. See
+/// `journal/bugs/store/bug-saturated-device-blocks-worker.md`.
 const MAX_DIRECT_SUBMISSIONS: usize = 16;
-const CONGESTED_READ_LATENCY: Duration = Duration::from_millis(5);
+const MAX_RESPONSE_AGE: Duration = Duration::from_millis(2);
 
 pub(crate) struct Ring<Buffer> {
     io_uring: AsyncFd<IoUring>,
     /// Indexed by the entries' user data.
     slots: Box<[Option<Job<Buffer>>]>,
     free_slots: Vec<usize>,
-    last_read_latency: Duration,
+    /// The end of the time in which a recent transfer shows that the device's queue is short.
+    direct_submission_deadline: Instant,
+    /// Whether a started part needs a kernel thread.
+    has_async_part: bool,
+    is_thread_pinned: bool,
 }
 
 pub(crate) fn create_io_uring() -> io::Result<IoUring> {
@@ -45,12 +51,15 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Ring<Buffer> {
             io_uring: unsafe { AsyncFd::register_with_interest(io_uring, Interest::READABLE) }?,
             slots: (0..MAX_IN_FLIGHT).map(|_| None).collect(),
             free_slots: (0..MAX_IN_FLIGHT).collect(),
-            last_read_latency: Duration::ZERO,
+            direct_submission_deadline: Instant::now(),
+            has_async_part: false,
+            is_thread_pinned: rustix::thread::sched_getaffinity(None)?.count() == 1,
         })
     }
 
     pub fn start_part(&mut self, job: Job<Buffer>) {
-        let flags = self.choose_flags();
+        let flags = self.choose_flags(job.part_start_time);
+        self.has_async_part |= flags.contains(squeue::Flags::ASYNC);
         let slot = self.free_slots.pop().expect("the queue respects MAX_IN_FLIGHT");
         let entry = build_entry(self.slots[slot].insert(job)).flags(flags).user_data(slot as u64);
         // SAFETY: the module's invariant keeps the entry's buffer and file valid.
@@ -60,9 +69,9 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Ring<Buffer> {
 }
 
 impl<Buffer> Ring<Buffer> {
-    fn choose_flags(&self) -> squeue::Flags {
+    fn choose_flags(&self, now: Instant) -> squeue::Flags {
         let may_block = MAX_IN_FLIGHT - self.free_slots.len() >= MAX_DIRECT_SUBMISSIONS
-            || self.last_read_latency >= CONGESTED_READ_LATENCY;
+            || now >= self.direct_submission_deadline;
         if may_block { squeue::Flags::ASYNC } else { squeue::Flags::empty() }
     }
 
@@ -75,6 +84,11 @@ impl<Buffer> Ring<Buffer> {
         {
             tracing::debug!(%error, "io_uring_enter failed and will be retried");
         }
+        // The kernel usually wakes its thread on this CPU, where it would wait for a time slice. On
+        // a shared CPU, yielding would cost the caller that slice instead.
+        if std::mem::take(&mut self.has_async_part) && self.is_thread_pinned {
+            std::thread::yield_now();
+        }
         io_uring.submission().is_empty()
     }
 
@@ -85,9 +99,13 @@ impl<Buffer> Ring<Buffer> {
         let result = usize::try_from(entry.result())
             .map_err(|_| io::Error::from_raw_os_error(-entry.result()));
         let job = self.slots[slot].take().expect("each entry completes once");
-        if job.request.operation == Operation::Read {
-            self.last_read_latency = job.part_start_time.elapsed();
-        }
+        let deadline = match result {
+            Ok(1..) => self.direct_submission_deadline.max(job.part_start_time + MAX_RESPONSE_AGE),
+            Ok(0) => self.direct_submission_deadline,
+            // The retry of an `EAGAIN` needs a thread that may sleep.
+            Err(_) => job.part_start_time,
+        };
+        self.direct_submission_deadline = deadline;
         Some((job, result))
     }
 
@@ -143,29 +161,31 @@ fn build_entry<Buffer: AsRef<[u8]> + AsMut<[u8]>>(job: &mut Job<Buffer>) -> sque
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use super::*;
-    use crate::{DiskFile, Priority, Request};
+    use crate::{AlignedBuffer, BLOCK_BYTES, DiskFile, Priority, Request};
 
     #[tokio::test]
-    async fn kernel_threads_submit_to_a_device_that_may_be_saturated() {
+    async fn caller_submits_only_while_the_device_is_known_to_respond() {
         let Ok(mut ring) = Ring::new() else { return };
         let directory = tempfile::tempdir().unwrap();
         let file = DiskFile::open(&directory.path().join("file")).unwrap();
         let create_job = |part_start_time| {
-            let (file, operation, priority) = (file.clone(), Operation::Read, Priority::Foreground);
-            let request = Request { file, operation, priority, offset: 0, buffer: Vec::new() };
-            Job { request, is_paced: false, finished_bytes: 0, part_bytes: 0, part_start_time }
+            let (file, operation, priority) =
+                (file.clone(), Operation::Write, Priority::Foreground);
+            let buffer = AlignedBuffer::new(BLOCK_BYTES);
+            let request = Request { file, operation, priority, offset: 0, buffer };
+            let part_bytes = BLOCK_BYTES;
+            Job { request, is_paced: false, finished_bytes: 0, part_bytes, part_start_time }
         };
+        let start = Instant::now();
+        assert_eq!(ring.choose_flags(start), squeue::Flags::ASYNC);
+        ring.start_part(create_job(start));
+        std::future::poll_fn(|context| ring.poll_finished_part(context)).await.1.unwrap();
+        assert_eq!(ring.choose_flags(start + MAX_RESPONSE_AGE), squeue::Flags::ASYNC);
         for _ in 0..MAX_DIRECT_SUBMISSIONS {
-            assert_eq!(ring.choose_flags(), squeue::Flags::empty());
-            ring.start_part(create_job(Instant::now() - CONGESTED_READ_LATENCY));
+            assert_eq!(ring.choose_flags(start + MAX_RESPONSE_AGE / 2), squeue::Flags::empty());
+            ring.start_part(create_job(start));
         }
-        assert_eq!(ring.choose_flags(), squeue::Flags::ASYNC);
-        for _ in 0..MAX_DIRECT_SUBMISSIONS {
-            std::future::poll_fn(|context| ring.poll_finished_part(context)).await.1.unwrap();
-        }
-        assert_eq!(ring.choose_flags(), squeue::Flags::ASYNC);
+        assert_eq!(ring.choose_flags(start), squeue::Flags::ASYNC);
     }
 }
