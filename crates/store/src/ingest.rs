@@ -199,8 +199,9 @@ impl Ingest {
             cache_unwritten_base(pages, ordinal);
         }
         pages.storage.journal.append_record(ordinal, &record, &mut pages.storage.io);
+        let replays_neighbors = pages.get_policy().replays_neighbors;
         let page = pages.catalog.add_record(ordinal, &record);
-        if page.queue_state == QueueState::Unqueued {
+        if replays_neighbors && page.queue_state == QueueState::Unqueued {
             pages.slot_owners.set_owner(page.latest.content, ordinal);
         }
         pages.backlog.enqueue_page(page, record.position);

@@ -206,6 +206,14 @@ fn copy_stripe(pages: &mut Pages, stripe_index: u32) -> bool {
             prefetch_bytes(pages.catalog.get_buffered_records(page));
         }
     }
+    if pages.get_policy().replays_neighbors {
+        // These pages may have become pending before the disk was busy, or before a restart.
+        for ordinal in list_ordinals(stripe_index) {
+            if table.get_oldest_pending(ordinal).is_some() {
+                pages.slot_owners.set_owner(table.get_content(ordinal), ordinal);
+            }
+        }
+    }
     let max_write_bytes = pages.storage.io.unfinished_write_bytes + 2 * TRANSFER_BYTES;
     for &ordinal in &active_ordinals {
         if pages.storage.io.unfinished_write_bytes > max_write_bytes {
