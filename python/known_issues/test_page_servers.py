@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
-from local_cluster import Cluster, wait_until
+from local_cluster import Cluster
 
 from surgepage import Batch, PendingAppend, Writer
 from surgepage.errors import UnavailableError
@@ -33,27 +33,6 @@ def create_cluster_with_small_server(**settings: int) -> Cluster:
 def has_problem(cluster: Cluster, kind: str) -> bool:
     problems = cluster.client.get_status()["problems"]
     return any(problem["kind"] == kind for problem in problems)
-
-
-def check_log_is_indexed(cluster: Cluster, end: int) -> None:
-    def has_caught_up() -> bool:
-        return any(worker["received"] == end for worker in cluster.list_workers())
-
-    wait_until("indexing ends", lambda: has_caught_up() or has_problem(cluster, "page_memory_full"))
-    check_promise(has_caught_up(), "the server stops with page_memory_full")
-
-
-@known_issue
-def test_smaller_server_catches_up_with_a_batch_of_many_temporary_files() -> None:
-    with create_cluster_with_small_server() as cluster:
-        cluster.servers[0].stop_process()
-        batch = Batch()
-        for file in range(150_000):
-            batch.write((file, 0), 0, b"x").truncate(file, 0)
-        end = cluster.append_batch(batch)
-        cluster.servers[1].kill_process()
-        cluster.servers[0].start_process()
-        check_log_is_indexed(cluster, end)
 
 
 def is_saved(append: PendingAppend) -> bool:

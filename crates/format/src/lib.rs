@@ -13,8 +13,8 @@ pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use checksum::{combine_checksums, compute_checksum, compute_pair_checksum};
 pub use ids::{FileId, PageId, Position};
 pub use record_format::{
-    LogTail, MAX_PAGE_RECORD_BYTES, RecordError, RecordFormat, RecordSink, RecordTraits, RedoError,
-    TailState, Truncation,
+    LogTail, MAX_PAGE_RECORD_BYTES, MAX_POSITION_BYTES, RECORD_OVERHEAD_BYTES, RecordError,
+    RecordFormat, RecordSink, RecordTraits, RedoError, TailState, Truncation,
 };
 pub use validation::split_and_validate_batch;
 

@@ -7,6 +7,12 @@ use crate::{FileId, Page, PageId, Position};
 /// The largest payload of one per-page record.
 pub const MAX_PAGE_RECORD_BYTES: usize = 96 * 1024;
 
+/// The limit on the page records at one position, which a page server must index together.
+pub const MAX_POSITION_BYTES: usize = 4 << 20;
+
+/// What a record counts towards [`MAX_POSITION_BYTES`] besides its payload.
+pub const RECORD_OVERHEAD_BYTES: usize = 160;
+
 /// A log format. Every method must be deterministic, and must not panic on any input.
 pub trait RecordFormat: Send + Sync {
     /// Splits `batch`, which occupies the log from `start` to `start + batch.len()`, into
@@ -87,8 +93,8 @@ pub struct TailState(pub [u64; 4]);
 /// Receives the output of [`RecordFormat::split_batch`].
 ///
 /// Positions are after the batch's start, at most its end, and never decrease. No page gets two
-/// records at one position, or a record and a truncation that removes it. The log leader refuses a
-/// batch that breaks a rule.
+/// records at one position, or a record and a truncation that removes it. The records at one
+/// position have at most [`MAX_POSITION_BYTES`]. The log leader refuses a batch that breaks a rule.
 pub trait RecordSink {
     /// Takes a record for `page_id`. Its payload is the concatenation of `payload_parts`, and
     /// has at most [`MAX_PAGE_RECORD_BYTES`] bytes.

@@ -1,8 +1,8 @@
 //! Checks a format's output against the rules of [`RecordSink`], on which page servers rely.
 
 use crate::{
-    LogTail, MAX_PAGE_RECORD_BYTES, PageId, Position, RecordError, RecordFormat, RecordSink,
-    TailState, Truncation,
+    LogTail, MAX_PAGE_RECORD_BYTES, MAX_POSITION_BYTES, PageId, Position, RECORD_OVERHEAD_BYTES,
+    RecordError, RecordFormat, RecordSink, TailState, Truncation,
 };
 
 /// Calls [`RecordFormat::split_next_batch`], and checks the output by the rules of [`RecordSink`].
@@ -18,6 +18,7 @@ pub fn split_and_validate_batch(
         start,
         end: start + batch.len() as u64,
         position: start + 1,
+        position_bytes: 0,
         last_page_id: None,
         page_ids: Vec::new(),
         truncations: Vec::new(),
@@ -34,6 +35,8 @@ struct Validator<'a, Sink> {
     end: Position,
     /// The position of `page_ids` and `truncations`.
     position: Position,
+    /// What the records at `position` count towards [`MAX_POSITION_BYTES`].
+    position_bytes: usize,
     /// The newest page at `position`. Most positions have one page, and never use `page_ids`.
     last_page_id: Option<PageId>,
     page_ids: Vec<PageId>,
@@ -59,6 +62,13 @@ impl<Sink> Validator<'_, Sink> {
                  {MAX_PAGE_RECORD_BYTES}"
             ));
         }
+        self.position_bytes += byte_count + RECORD_OVERHEAD_BYTES;
+        if self.position_bytes > MAX_POSITION_BYTES && self.error.is_none() {
+            self.record_error(format!(
+                "the page records at position {position} exceed {MAX_POSITION_BYTES} bytes, with \
+                 {RECORD_OVERHEAD_BYTES} for each besides its payload; give them several positions"
+            ));
+        }
     }
 
     #[inline]
@@ -71,7 +81,7 @@ impl<Sink> Validator<'_, Sink> {
             ));
         } else if position != self.position {
             self.finish_position();
-            self.position = position;
+            (self.position, self.position_bytes) = (position, 0);
         }
     }
 
@@ -112,6 +122,7 @@ impl<Sink: RecordSink> RecordSink for Validator<'_, Sink> {
             && matches!(payload_parts, [payload] if payload.len() <= MAX_PAGE_RECORD_BYTES);
         if is_trivially_valid {
             self.position = position;
+            self.position_bytes = payload_parts[0].len() + RECORD_OVERHEAD_BYTES;
         } else {
             self.check_record(page_id, position, payload_parts);
         }
@@ -129,5 +140,68 @@ impl<Sink: RecordSink> RecordSink for Validator<'_, Sink> {
             ));
         }
         self.sink.push_truncation(position, truncation);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Page, RecordTraits, RedoError};
+
+    /// Each byte is one position, with as many records of 64 KiB as its value.
+    struct WideFormat;
+
+    impl RecordFormat for WideFormat {
+        fn split_batch(
+            &self,
+            start: Position,
+            batch: &[u8],
+            sink: &mut dyn RecordSink,
+        ) -> Result<(), RecordError> {
+            let payload = vec![0; (64 << 10) - RECORD_OVERHEAD_BYTES];
+            for (offset, record_count) in (1..).zip(batch) {
+                for block in 0..u32::from(*record_count) {
+                    sink.push_record(PageId::new(1, block), start + offset, &[&payload]);
+                }
+            }
+            Ok(())
+        }
+
+        fn describe_record(&self, _: &[u8]) -> RecordTraits {
+            unreachable!("validation describes no record")
+        }
+
+        fn apply_record(
+            &self,
+            _: PageId,
+            _: Position,
+            _: &[u8],
+            _: &mut Page,
+        ) -> Result<(), RedoError> {
+            unreachable!("validation applies no record")
+        }
+    }
+
+    struct DiscardingSink;
+
+    impl RecordSink for DiscardingSink {
+        fn push_record(&mut self, _: PageId, _: Position, _: &[&[u8]]) {}
+        fn push_truncation(&mut self, _: Position, _: Truncation) {}
+    }
+
+    #[test]
+    fn position_whose_records_exceed_the_limit_is_refused() {
+        let validate_batch = |batch: &[u8]| {
+            split_and_validate_batch(
+                &WideFormat,
+                LogTail::Empty,
+                Position(0),
+                batch,
+                &mut DiscardingSink,
+            )
+        };
+        validate_batch(&[64, 64, 1, 1, 64]).unwrap();
+        let error = validate_batch(&[64, 1, 65]).unwrap_err();
+        assert!(error.reason.contains("at position 3 exceed 4194304 bytes"), "{error}");
     }
 }

@@ -13,6 +13,7 @@ mod commits;
 mod disk_latency;
 mod disk_space;
 mod follower;
+mod history_limit;
 mod host;
 mod hot_pages;
 mod log_state;

@@ -1,7 +1,7 @@
 //! The store's memory after a backlog, under a caller's cap, and with long chains.
 
 use surgepage_format::native::{Operation, RECORD_HEADER_BYTES, encode_record};
-use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_format::{MAX_POSITION_BYTES, PAGE_SIZE, PageId, Position, RECORD_OVERHEAD_BYTES};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use surgepage_store::ReadKind;
 
@@ -143,39 +143,30 @@ fn pending_records_stop_ingest_at_the_memory_limit_until_they_are_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one position's entries exceed the memory limit")]
-fn position_with_very_many_entries_stays_within_the_memory_limit() {
-    const LIMIT_BYTES: u64 = 4 << 20;
-    const PAGE_COUNT: u32 = 4000;
+fn largest_position_stays_within_the_smallest_memory_limit() {
+    // The store's share of the smallest `memory_limit`.
+    const LIMIT_BYTES: u64 = 15 << 20;
+    let mut harness = Harness::new(31, LIMIT_BYTES);
+    let mut record = Vec::new();
+    let operation = Operation::Write { offset: 0, data: &[1; 2000] };
+    encode_record(&mut record, PageId::new(1, 0), operation).unwrap();
+    let payload = &record[RECORD_HEADER_BYTES..];
+    let page_count = (MAX_POSITION_BYTES / (payload.len() + RECORD_OVERHEAD_BYTES)) as u32;
     // A frame cannot end inside a position, so each frame is one position.
-    let measure_peak_bytes = |entries_per_position: usize| {
-        let (mut harness, mut peak_bytes) = (Harness::new(31, LIMIT_BYTES), 0);
-        let mut record = Vec::new();
-        let operation = Operation::Write { offset: 0, data: &[1; 2000] };
-        encode_record(&mut record, PageId::new(1, 0), operation).unwrap();
-        let payload = &record[RECORD_HEADER_BYTES..];
-        for blocks in Vec::from_iter(0..PAGE_COUNT).chunks(entries_per_position) {
-            if !harness.store.can_ingest() {
-                harness.run_until_idle(Position(0));
-            }
-            let (start, mut entries) = (harness.store.get_positions().received, Vec::new());
-            for &block in blocks {
-                encode_record_entry(&mut entries, PageId::new(1, block), start + 1, &[payload]);
-            }
-            let shard_set_digest = harness.store.list_shards().compute_digest();
-            let header =
-                RecordsHeader { start, end: start + 1, shard_set_digest, ..Default::default() };
-            harness.store.ingest(&RecordsFrame { header, entries: &entries }).unwrap();
-            peak_bytes = peak_bytes.max(harness.store.get_usage().record_memory_bytes);
+    for file in 1..8 {
+        harness.run_until_idle(Position(0));
+        assert!(harness.store.can_ingest());
+        let (start, mut entries) = (harness.store.get_positions().received, Vec::new());
+        for block in 0..page_count {
+            encode_record_entry(&mut entries, PageId::new(file, block), start + 1, &[payload]);
         }
-        peak_bytes
-    };
-    let [small_peak_bytes, large_peak_bytes] = [25, PAGE_COUNT as usize].map(measure_peak_bytes);
-    assert!(small_peak_bytes < LIMIT_BYTES, "{small_peak_bytes} bytes with small positions");
-    assert!(
-        large_peak_bytes < LIMIT_BYTES,
-        "known issue: one position's entries exceed the memory limit: {large_peak_bytes} bytes"
-    );
+        let shard_set_digest = harness.store.list_shards().compute_digest();
+        let header =
+            RecordsHeader { start, end: start + 1, shard_set_digest, ..Default::default() };
+        harness.store.ingest(&RecordsFrame { header, entries: &entries }).unwrap();
+        let usage = harness.store.get_usage();
+        assert!(usage.record_memory_bytes < LIMIT_BYTES, "{usage:?}");
+    }
 }
 
 #[test]

@@ -25,6 +25,7 @@ use crate::assignment::{AssignedShards, Assignment};
 use crate::commits::{CommitPacer, CommitTicket};
 use crate::disk_space::DiskSpaceMonitor;
 use crate::follower::{IndexingLimits, LogEvent, LogFollower, SourceClass};
+use crate::history_limit::HistoryLimiter;
 use crate::host::{Host, ReplySink};
 use crate::hot_pages::ReadSampler;
 use crate::log_state::LogState;
@@ -84,6 +85,7 @@ pub struct Worker<H> {
     corrupt_store: Option<CorruptStore>,
     capacity: CapacityMonitor,
     scrubber: Scrubber,
+    history_limiter: HistoryLimiter,
     reporter: ProgressReporter,
     schedule: Schedule,
     data_directory: PathBuf,
@@ -130,6 +132,7 @@ impl<H: Host> Worker<H> {
             corrupt_store: corrupt_store_path.map(|path| CorruptStore::new(path, now)),
             capacity: CapacityMonitor::new(now),
             reporter: ProgressReporter::new(now),
+            history_limiter: HistoryLimiter::default(),
             schedule: Schedule::new(now),
             data_directory: settings.data_directory,
             final_commit: None,

@@ -31,8 +31,13 @@ impl Scenario {
         );
     }
 
-    /// Waits until the server under test has indexed the log, and checks its peak memory meanwhile.
     async fn assert_log_is_indexed_within_limit(&self) {
+        self.wait_until_log_is_indexed().await;
+        assert_eq!(self.client.get_file_size(FileId(2), self.history.end).await.unwrap(), 1);
+    }
+
+    /// Waits until the server under test has indexed the log, and checks its peak memory meanwhile.
+    async fn wait_until_log_is_indexed(&self) {
         let mut received = Position(0);
         while received < self.history.end {
             let status =
@@ -40,7 +45,6 @@ impl Scenario {
             received = status.await.received;
             self.assert_memory_within_limit().await;
         }
-        assert_eq!(self.client.get_file_size(FileId(2), received).await.unwrap(), 1);
     }
 }
 
@@ -53,6 +57,19 @@ async fn batch_whose_history_exceeds_the_memory_limit_is_indexed_as_it_expires()
 }
 
 #[tokio::test]
+async fn batches_whose_history_exceeds_the_memory_limit_are_readable_before_it_expires() {
+    let mut scenario = start_with_memory(MEMORY_LIMIT, LONG_HISTORY).await;
+    for file in [2, 3] {
+        let page_ids = (0..300_000).map(|block| PageId::new(file, block));
+        let batch = Vec::from_iter(page_ids.flat_map(|page_id| encode_write(page_id, 0, &[7])));
+        scenario.append_batch(&batch).await;
+        scenario.wait_until_log_is_indexed().await;
+        let page = scenario.client.get_page(PageId::new(file, 299_999), scenario.history.end).await;
+        assert!(page.unwrap().expect("the page is written").contains(&7));
+    }
+}
+
+#[tokio::test]
 async fn truncations_that_remove_no_page_stay_within_the_memory_limit() {
     let mut scenario = start_with_memory(MEMORY_LIMIT, SHORT_HISTORY).await;
     scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[7])).await;
@@ -61,7 +78,7 @@ async fn truncations_that_remove_no_page_stay_within_the_memory_limit() {
 }
 
 #[tokio::test]
-async fn smaller_server_stops_catching_up_at_its_memory_limit() {
+async fn smaller_server_catches_up_with_a_shorter_history() {
     let mut scenario = Scenario::start_with(2, LONG_HISTORY, |config| {
         config.page_servers[0].memory_limit = ByteSize::mib(52);
         config.page_servers[1].memory_limit = ByteSize::gib(1);
@@ -69,20 +86,15 @@ async fn smaller_server_stops_catching_up_at_its_memory_limit() {
     })
     .await;
     scenario.cluster.stop(SERVER).await.unwrap();
+    scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[6])).await;
+    let old_position = scenario.history.end;
     scenario.append_batch(&encode_temporary_files(150_000)).await;
     scenario.cluster.start(SERVER).unwrap();
-    let has_problem = |status: &WorkerStatus| {
-        status.problems.iter().any(|problem| problem.cause.contains("memory_limit"))
-    };
-    let mut received = Position(0);
-    loop {
-        let is_met = |status: &WorkerStatus| status.received > received || has_problem(status);
-        let worker = scenario.wait_for_status("indexing advances or is reported", is_met).await;
-        scenario.assert_memory_within_limit().await;
-        if has_problem(&worker) {
-            break;
-        }
-        received = worker.received;
+    scenario.assert_log_is_indexed_within_limit().await;
+    // The other copy has kept the history.
+    for _ in 0..20 {
+        let page = scenario.client.get_page(PageId::new(2, 0), old_position).await;
+        assert!(page.unwrap().expect("the page is written").contains(&6));
     }
     scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[8])).await;
 }
