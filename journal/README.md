@@ -25,7 +25,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 
 ## The store and its worker
 
-- [The design of the page store, format version 3](design/store/store-design.md)
+- [The design of the page store](design/store/store-design.md)
 - [The second store: records grouped by page](design/store/grouped-records.md)
 - [The page store: one back-linked journal instead of grouped runs](design/store/page-store.md). **Superseded** by [grouped-records.md](design/store/grouped-records.md).
 - [The store's CPU time](design/store/store-cpu.md)
@@ -33,6 +33,8 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [The restart of a large store](design/store/restart-time.md)
 - [The memory of one-page files](design/store/small-files.md)
 - [What a read from disk costs](design/store/direct-reads.md)
+- [Replaying a page's neighbors on disk](design/store/neighbor-replay.md)
+- [Fewer disk bytes](design/store/fewer-disk-bytes.md)
 - [Keeping background I/O out of the way of reads](design/store/disk-scheduling.md)
 - [Page faults on the worker thread](design/store/page-faults.md)
 - [Keeping the whole page server within its memory limit](design/store/page-server-memory.md)

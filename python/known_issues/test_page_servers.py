@@ -35,6 +35,21 @@ def has_problem(cluster: Cluster, kind: str) -> bool:
     return any(problem["kind"] == kind for problem in problems)
 
 
+@known_issue
+def test_only_copy_keeps_the_history_of_a_batch_of_many_temporary_files() -> None:
+    with create_cluster_with_small_server(server_count=1, copies=1) as cluster:
+        old_position = cluster.append_batch(Batch().write((0, 0), 0, b"x"))
+        batch = Batch()
+        for file in range(1, 150_000):
+            batch.write((file, 0), 0, b"x").truncate(file, 0)
+        end = cluster.append_batch(batch)
+        cluster.wait_for_workers("has the batch", lambda worker: worker["received"] == end)
+        try:
+            assert cluster.create_client(timeout_seconds=2).get_page((0, 0), old_position)
+        except UnavailableError as error:
+            check_promise(False, f"a position within history is refused: {error}")
+
+
 def is_saved(append: PendingAppend) -> bool:
     try:
         append.wait(5)

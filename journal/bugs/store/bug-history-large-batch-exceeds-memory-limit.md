@@ -12,5 +12,23 @@
   pages are new.
 - **Test:** `batch_whose_history_exceeds_the_memory_limit_is_indexed_as_it_expires`,
   `batch_over_600_000_pages_stays_within_the_memory_limit`, `dropping_a_large_file_stays_within_the_memory_limit`.
-- **Cost:** reads behind a batch whose history does not fit are refused as not yet received for up to `history`. If the index alone does not
-  fit, the worker stays behind until `memory_limit` is raised.
+- **Cost:** reads behind a batch whose history did not fit were refused as not yet received for up to `history`. Two batches of 800,000 new pages at
+  128 MiB became readable after 61 and 122 s, and a smaller server with a long `history` never caught up.
+
+## Saved log comes before history
+
+A worker that has waited for memory for 1 s, with nothing left to replay, now advances its own horizon by half of its history every 200 ms. It refuses the
+dropped positions as a rebuilt copy does, so clients try the other copy. This reverses the rejection above: either way some positions are refused, and
+every compute node needs the newest ones.
+
+| Option | Verdict |
+|---|---|
+| The leader refuses a batch whose history may not fit | It cannot help a server that was out of sync. Its estimate ignores shards, and would refuse the 600,000 pages that do fit in 128 MiB. |
+| Write the state of pages with history to disk | Ingest, transfers, repairs and recovery would all have to wait for it. It would not cover temporary files, whose stripes and sizes are history too. |
+| **Drop the oldest history** | Chosen. If every copy overflows, those positions are unreadable on page servers before `history` has passed. |
+
+One position is indexed in one step, so the leader refuses over 4 MiB of page records at a position. Indexing part of a position would need a commit
+to wait for the rest, or a restart to skip that part.
+
+- **Test:** `batches_whose_history_exceeds_the_memory_limit_are_readable_before_it_expires`, `smaller_server_catches_up_with_a_shorter_history`,
+  `position_whose_records_exceed_the_limit_is_refused`.
