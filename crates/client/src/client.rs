@@ -147,10 +147,14 @@ impl Client {
     /// log epoch and replica addresses.
     pub fn create_sibling(&self) -> Self {
         let SharedState { config, name, log_service, .. } = &*self.shared;
-        let connector = log_service.replicas[0].target.connector.clone();
+        let connector = self.get_connector().clone();
         let shared =
             SharedState::new(config, name.clone(), connector, log_service.knowledge.clone());
         Self { shared: Arc::new(shared), timeout: self.timeout }
+    }
+
+    pub(crate) fn get_connector(&self) -> &Connector {
+        &self.shared.log_service.replicas[0].target.connector
     }
 
     /// Returns a handle to the same connections whose calls fail after `timeout`.
@@ -294,7 +298,7 @@ impl Client {
                 .find_replica_index(endpoint)
                 .map(|index| log_service.replicas[index].clone()),
             Endpoint::Worker(id) => router.find_channel(id).await?,
-            Endpoint::Relay(_) => None,
+            Endpoint::Relay(_) | Endpoint::Subscriber(_) => None,
         };
         Ok(channel
             .ok_or_else(|| ServiceError::invalid(format!("the cluster has no {endpoint}")))?)

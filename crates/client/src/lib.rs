@@ -13,6 +13,7 @@ mod cleanup;
 mod client;
 mod discovery;
 mod error;
+mod feed;
 mod knowledge;
 mod leader_routes;
 mod lease;

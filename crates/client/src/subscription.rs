@@ -1,6 +1,8 @@
 //! Following the saved log. The stream has no gap and no repetition, also across replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -17,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::channel::Target;
+use crate::feed::{BufferedFrame, FeedMember, FrameCursor, decompress_body};
 use crate::log_service::RETRY_DELAY;
 use crate::{Client, ClientError};
 
@@ -53,11 +56,18 @@ pub struct Subscription {
     client: Client,
     /// Its `start` is the end of the last range returned.
     request: Subscribe,
-    lineage: Lineage,
+    lineage: Arc<Lineage>,
     /// Whether `lineage` is from a replica that had saved the log up to `request.start`.
     is_lineage_current: bool,
     replica_index: usize,
     connection: Option<Connection>,
+    /// Whether `connection` is to another member of a feed.
+    has_parent: bool,
+    /// The parent's encoding of the last range returned.
+    received_body: Option<(FrameKind, Bytes)>,
+    feed_member: Option<FeedMember>,
+    /// It replaces `connection` while the buffer of `feed_member` has the next frame.
+    feed_cursor: Option<FrameCursor>,
     /// The attempts to subscribe, by replica index. One that exceeds [`SILENCE_TIMEOUT`] continues
     /// beside the next replica's. Like the next two fields, they outlast a cancelled read.
     connection_attempts: BTreeMap<usize, ConnectionAttempt>,
@@ -83,20 +93,7 @@ struct FailureRun {
 impl Client {
     /// Follows the whole batches that end after `start`. Use [`Subscription::read_batch`].
     pub fn subscribe(&self, start: Position) -> Subscription {
-        Subscription {
-            client: self.clone(),
-            request: Subscribe { start, shards: None, ..Subscribe::default() },
-            replica_index: fastrand::usize(..self.shared.log_service.replicas.len()),
-            lineage: Lineage::default(),
-            is_lineage_current: false,
-            connection: None,
-            connection_attempts: BTreeMap::new(),
-            silence_check: None,
-            failures: FailureRun::default(),
-            partial_entries: BytesMut::new(),
-            unread_entries: Bytes::new(),
-            unread_header: RecordsHeader::default(),
-        }
+        Subscription::new(self, Subscribe { start, ..Subscribe::default() })
     }
 
     /// Returns the origins of the saved log. It needs only the reader role.
@@ -113,7 +110,7 @@ impl Client {
             subscription.replica_index = next_index % self.shared.log_service.replicas.len();
             sleep(RETRY_DELAY).await;
         }
-        Ok(subscription.lineage)
+        Ok(Arc::unwrap_or_clone(subscription.lineage))
     }
 
     /// Follows the records of `shards` after `start`. Use [`Subscription::read_range`].
@@ -126,6 +123,36 @@ impl Client {
 }
 
 impl Subscription {
+    pub(crate) fn new(client: &Client, request: Subscribe) -> Self {
+        Self {
+            client: client.clone(),
+            request,
+            replica_index: fastrand::usize(..client.shared.log_service.replicas.len()),
+            lineage: Arc::default(),
+            is_lineage_current: false,
+            connection: None,
+            has_parent: false,
+            received_body: None,
+            feed_member: None,
+            feed_cursor: None,
+            connection_attempts: BTreeMap::new(),
+            silence_check: None,
+            failures: FailureRun::default(),
+            partial_entries: BytesMut::new(),
+            unread_entries: Bytes::new(),
+            unread_header: RecordsHeader::default(),
+        }
+    }
+
+    /// Shares the stream with the other clients that call this for the same records, so that the
+    /// replicas send it twice for any number of them. The process listens on an ephemeral port, and
+    /// forwards the stream to two of them. A task on the current runtime buffers up to 128 MiB.
+    #[must_use]
+    pub fn through_peers(mut self) -> Self {
+        self.feed_member = Some(FeedMember::spawn(self.client.clone(), self.request.clone()));
+        self
+    }
+
     /// Waits for the next batch, for as long as the log is idle. It is cancel-safe.
     pub async fn read_batch(&mut self) -> Result<SavedBatch, ClientError> {
         while self.unread_entries.is_empty() {
@@ -160,7 +187,7 @@ impl Subscription {
             let now = Instant::now();
             let new_check = (now + SILENCE_TIMEOUT, self.get_buffered_bytes());
             let (deadline, buffered_bytes) = *self.silence_check.get_or_insert(new_check);
-            let result = timeout_at(deadline, self.read_from_replica()).await;
+            let result = timeout_at(deadline, self.read_from_source()).await;
             self.silence_check = None;
             let error = match result {
                 Ok(Ok(None)) => continue,
@@ -169,12 +196,17 @@ impl Subscription {
                     if end > start || end >= saved {
                         self.failures = FailureRun::default();
                     }
+                    self.open_feed_cursor();
                     return Ok(range);
                 }
                 Ok(Err(error)) => self.get_target().convert_error(error),
                 Err(_) if self.get_buffered_bytes() != buffered_bytes => continue,
                 Err(_) => ClientError::Timeout { timeout: SILENCE_TIMEOUT },
             };
+            if self.has_parent || self.feed_cursor.take().is_some() {
+                self.leave_parent();
+                continue;
+            }
             (self.connection, self.partial_entries) = (None, BytesMut::new());
             let failed_index = self.replica_index;
             self.replica_index = (failed_index + 1) % log_service.replicas.len();
@@ -234,43 +266,88 @@ impl Subscription {
         let attempts = self.connection_attempts.iter_mut().map(|(&index, attempt)| {
             Box::pin(async move { (index, attempt.join_next().await.expect("it has one task")) })
         });
-        let (result, connection);
+        let result;
         (self.replica_index, result) = select_all(attempts).await.0;
         self.connection_attempts.remove(&self.replica_index);
-        (connection, self.lineage) = result.map_err(ServiceError::unavailable)??;
+        let (connection, lineage) = result.map_err(ServiceError::unavailable)??;
+        self.lineage = lineage.into();
         self.connection_attempts.clear();
         Ok(connection)
     }
 
-    /// Returns `None` after it has opened a connection, whose first frame has a timeout of its own.
-    async fn read_from_replica(&mut self) -> Result<Option<SavedRange>, TransportError> {
-        let Some(connection) = &mut self.connection else {
-            self.connection = Some(self.open_connection().await?);
-            return Ok(None);
-        };
-        let mut frame = connection.reader.read_frame().await?;
-        while frame.kind == FrameKind::ControlReply {
-            let lineage: Lineage = frame.parse_json()?;
-            if lineage.get_epoch() != self.lineage.get_epoch() {
-                // A new connection checks the epoch and the origin.
-                return Err(ServiceError::unavailable("the replica has begun a new epoch").into());
-            }
-            // A replica that lags accepts any start in its last term, which may have ended earlier.
-            let start = self.request.start;
-            if self.is_lineage_current
-                && let Some(origin) = self.lineage.find_origin(start)
-                && !lineage.contains_history(start, origin)
-            {
-                let reason = format!("position {start} has another origin");
-                return Err(ServiceError::unavailable(reason).into());
-            }
-            self.lineage = lineage;
-            frame = connection.reader.read_frame().await?;
+    /// Takes the `lineage` that a source states, unless it contradicts the ranges returned so far.
+    fn follow_lineage(&mut self, lineage: Arc<Lineage>) -> Result<(), ServiceError> {
+        if lineage.get_epoch() != self.lineage.get_epoch() {
+            // A new connection checks the epoch and the origin.
+            return Err(ServiceError::unavailable("the replica has begun a new epoch"));
         }
-        let RecordsFrame { header, entries } = match frame.kind {
-            FrameKind::Records => RecordsFrame::decode(&frame.body)?,
+        // A replica that lags accepts any start in its last term, which may have ended earlier.
+        let start = self.request.start;
+        if self.is_lineage_current
+            && let Some(origin) = self.lineage.find_origin(start)
+            && !lineage.contains_history(start, origin)
+        {
+            return Err(ServiceError::unavailable(format!("position {start} has another origin")));
+        }
+        self.lineage = lineage;
+        Ok(())
+    }
+
+    /// Returns `None` after it has opened a connection, whose first frame has a timeout of its own,
+    /// or has skipped a frame.
+    async fn read_from_source(&mut self) -> Result<Option<SavedRange>, TransportError> {
+        let range = if let Some(cursor) = &mut self.feed_cursor {
+            let frame = cursor.read_frame().await;
+            let frame = frame.ok_or_else(|| ServiceError::unavailable("the feed has moved on"))?;
+            if !Arc::ptr_eq(&frame.lineage, &self.lineage) {
+                self.follow_lineage(frame.lineage.clone())?;
+            }
+            self.skip_returned_entries(frame.range.clone())?
+        } else if self.connection.is_none() {
+            self.connection = Some(self.open_connection().await?);
+            None
+        } else {
+            self.read_from_connection().await?
+        };
+        range.map(|range| self.advance_position(range)).transpose()
+    }
+
+    async fn read_from_connection(&mut self) -> Result<Option<SavedRange>, TransportError> {
+        let frame = loop {
+            let connection = self.connection.as_mut().expect("the caller has connected");
+            match connection.reader.read_frame().await? {
+                frame if frame.kind != FrameKind::ControlReply => break frame,
+                frame => self.follow_lineage(Arc::new(frame.parse_json()?))?,
+            }
+        };
+        let body = match frame.kind {
+            FrameKind::Records => frame.body.clone(),
+            FrameKind::CompressedRecords => decompress_body(&frame.body)?,
             _ => return Err(frame.parse_json::<ServiceError>()?.into()),
         };
+        let RecordsFrame { header, entries } = RecordsFrame::decode(&body)?;
+        let range = SavedRange { header, entries: body.slice_ref(entries) };
+        if !self.has_parent {
+            return Ok(Some(range));
+        }
+        self.received_body =
+            (header.start == self.request.start).then_some((frame.kind, frame.body));
+        Ok(self.skip_returned_entries(range)?)
+    }
+
+    /// Returns the part of `range` after the current position, unless it ends before that.
+    fn skip_returned_entries(&self, range: SavedRange) -> Result<Option<SavedRange>, DecodeError> {
+        let (start, SavedRange { header, entries }) = (self.request.start, &range);
+        if header.start >= start || header.end < start {
+            return Ok((header.end >= start).then_some(range));
+        }
+        let (_, rest) = RecordsFrame { header: *header, entries }.split_at(start)?;
+        let entries = rest.map(|rest| entries.slice_ref(rest.entries)).unwrap_or_default();
+        Ok(Some(SavedRange { header: RecordsHeader { start, ..*header }, entries }))
+    }
+
+    fn advance_position(&mut self, range: SavedRange) -> Result<SavedRange, TransportError> {
+        let (header, entries) = (range.header, &range.entries[..]);
         if header.start != self.request.start {
             return Err(DecodeError(format!(
                 "the records frame starts at {}, but the previous one ended at {}",
@@ -281,11 +358,71 @@ impl Subscription {
         self.request.start = header.end;
         self.is_lineage_current |= header.saved >= header.start;
         if self.partial_entries.is_empty() && !(RecordsFrame { header, entries }).is_partial() {
-            return Ok(Some(SavedRange { header, entries: frame.body.slice_ref(entries) }));
+            return Ok(range);
         }
         self.partial_entries.extend_from_slice(entries);
         let entries =
             (header.end > header.start).then(|| std::mem::take(&mut self.partial_entries));
-        Ok(Some(SavedRange { header, entries: entries.unwrap_or_default().freeze() }))
+        Ok(SavedRange { header, entries: entries.unwrap_or_default().freeze() })
+    }
+}
+
+/// The sources other than a replica. After any failure of theirs, a replica takes over.
+impl Subscription {
+    /// Returns whether the stream may continue from a source that has `lineage`.
+    fn accept_source(&mut self, lineage: Arc<Lineage>) -> bool {
+        let is_accepted = self.is_lineage_current
+            && self.partial_entries.is_empty()
+            && self.follow_lineage(lineage).is_ok();
+        if is_accepted {
+            (self.connection, self.silence_check) = (None, None);
+            self.connection_attempts.clear();
+        }
+        is_accepted
+    }
+
+    fn open_feed_cursor(&mut self) {
+        if self.feed_cursor.is_none()
+            && let Some(member) = &self.feed_member
+            && let Some((cursor, lineage)) = member.open_cursor(self.request.start)
+            && self.accept_source(lineage)
+        {
+            self.feed_cursor = Some(cursor);
+        }
+    }
+
+    /// Continues on a `connection` that has subscribed at or before the current position, unless
+    /// its `lineage` does not fit. Returns whether it does.
+    pub(crate) fn adopt_parent(&mut self, connection: Connection, lineage: Lineage) -> bool {
+        let is_accepted = self.accept_source(lineage.into());
+        if is_accepted {
+            (self.connection, self.has_parent) = (Some(connection), true);
+        }
+        is_accepted
+    }
+
+    pub(crate) fn leave_parent(&mut self) {
+        if std::mem::take(&mut self.has_parent) {
+            (self.connection, self.silence_check, self.received_body) = (None, None, None);
+        }
+    }
+
+    pub(crate) fn has_parent(&self) -> bool {
+        self.has_parent
+    }
+
+    /// Returns the request for the log after the last range returned.
+    pub(crate) fn get_request(&self) -> &Subscribe {
+        &self.request
+    }
+
+    pub(crate) fn get_local_address(&self) -> std::io::Result<SocketAddr> {
+        self.connection.as_ref().ok_or(std::io::ErrorKind::NotConnected)?.get_local_address()
+    }
+
+    /// Like [`Self::read_range`], with what a feed's buffer keeps of the frame.
+    pub(crate) async fn read_buffered_frame(&mut self) -> Result<BufferedFrame, ClientError> {
+        let range = self.read_range().await?;
+        Ok(BufferedFrame::new(range, self.lineage.clone(), self.received_body.take()))
     }
 }

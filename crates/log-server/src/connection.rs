@@ -10,6 +10,7 @@ use surgepage_protocol::control::clients::{LimitClient, ListClients, ReportClien
 use surgepage_protocol::control::discovery::{
     GetLogView, GetReplicaLocation, MoveReplica, ShareLogView,
 };
+use surgepage_protocol::control::feed::JoinFeed;
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, ListLeases, ListWriters, RenewWriter, RevokeLease, RevokeWriter,
 };
@@ -303,6 +304,9 @@ impl Session {
             AcknowledgeFrames::METHOD => self.answer_call(request_id, call, |request| {
                 self.subscriber.acknowledge_frames(request);
                 Ok(())
+            }),
+            JoinFeed::METHOD => self.answer_call(request_id, call, |request: JoinFeed| {
+                self.subscriptions.feeds.join_feed(handle, &request)
             }),
             GetShardMap::METHOD => {
                 handle.send_shard_map(&self.sender, request_id, call.parse_params()?).await?

@@ -8,6 +8,7 @@ mod archive_link;
 mod connection;
 mod disk;
 mod driver;
+mod feed_trees;
 mod fixed_settings;
 mod forwarding;
 mod gate_record;

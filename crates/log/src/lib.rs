@@ -8,6 +8,7 @@ mod annotations;
 mod consensus;
 pub mod entry;
 pub mod fanout;
+mod feed_tree;
 mod gate;
 mod handover;
 mod local_log;
@@ -24,6 +25,7 @@ mod tests;
 
 pub use consensus::quorum::has_quorum;
 pub use consensus::{DiskProof, EntryRead, Message};
+pub use feed_tree::FeedTrees;
 pub use gate::{
     ArchiveEvent, GateRecord, HoldReason, OTHER_OWNER_CAUSE, RecoveryAddresses, RefusalReason,
     ReplicaTable, Verdict,

@@ -20,6 +20,7 @@ pub struct LogReader {
     position: Position,
     record_end: Position,
     subscription: Option<Subscription>,
+    uses_peers: bool,
     archived_batches: VecDeque<Batch>,
     /// The rest of the batch inside which the last range ended.
     unread_wal: Bytes,
@@ -29,16 +30,22 @@ impl LogReader {
     /// Without a `client`, the reader uses only the archive.
     pub fn new(client: Option<&Client>, store: &MetadataStore, position: Position) -> Self {
         let (client, store) = (client.cloned(), store.clone());
-        let (subscription, archived_batches, unread_wal) = Default::default();
+        let (subscription, uses_peers, archived_batches, unread_wal) = Default::default();
         Self {
             client,
             store,
             position,
             record_end: position,
             subscription,
+            uses_peers,
             archived_batches,
             unread_wal,
         }
+    }
+
+    /// Shares the log with the other read nodes. See [`Subscription::through_peers`].
+    pub fn through_peers(self) -> Self {
+        Self { uses_peers: true, ..self }
     }
 
     /// Returns the next whole records, or part of a large one, that end by `target`, with their
@@ -162,8 +169,10 @@ impl LogReader {
                 self.load_archived_batches().await?;
                 continue;
             };
-            let subscription =
-                self.subscription.get_or_insert_with(|| client.subscribe(self.position));
+            let subscription = self.subscription.get_or_insert_with(|| {
+                let subscription = client.subscribe(self.position);
+                if self.uses_peers { subscription.through_peers() } else { subscription }
+            });
             match subscription.read_batch().await {
                 Ok(batch) => return Ok(Batch { start: batch.start, bytes: batch.records }),
                 Err(ClientError::Service(ServiceError::TooOld { .. })) => {

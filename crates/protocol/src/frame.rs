@@ -50,6 +50,8 @@ pub enum FrameKind {
     CopyPages = 10,
     /// Like [`Self::CopyPages`], but each reply holds a [`crate::page_interval::PageInterval`].
     CopyHistory = 11,
+    /// Between members of a feed: the `u32` size of a [`Self::Records`] body, and its LZ4 block.
+    CompressedRecords = 20,
 }
 
 impl TryFrom<u16> for FrameKind {
@@ -68,6 +70,7 @@ impl TryFrom<u16> for FrameKind {
             9 => Self::Replication,
             10 => Self::CopyPages,
             11 => Self::CopyHistory,
+            20 => Self::CompressedRecords,
             _ => return Err(DecodeError(format!("frame kind {code} is unknown"))),
         })
     }

@@ -1,6 +1,7 @@
 //! An established connection and its errors.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use socket2::SockRef;
@@ -43,6 +44,11 @@ impl Connection {
     /// Returns the newest protocol version that both ends speak.
     pub fn get_protocol_version(&self) -> ProtocolVersion {
         self.reader.protocol_version
+    }
+
+    /// Returns the address of this end.
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.reader.stream.local_addr()
     }
 
     /// Counts the connection's buffers towards `limit`, which may close it.

@@ -9,7 +9,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use socket2::SockRef;
 use surgepage_config::{ClusterConfig, FixedSettings};
 use surgepage_protocol::control::node::PeerKind;
-use surgepage_protocol::{ProtocolVersion, ServiceError};
+use surgepage_protocol::{NodeId, ProtocolVersion, ServiceError};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use uuid::Uuid;
@@ -17,6 +17,7 @@ use uuid::Uuid;
 use crate::credential::PeerCredential;
 use crate::preamble::{HANDSHAKE_TIMEOUT, HandshakeReply, encode_preamble};
 use crate::stream::{Stream, configure_socket, create_socket};
+use crate::subscriber_tls::may_forward_log;
 use crate::tls::{RELOAD_INTERVAL, build_server_name, classify_handshake_error};
 use crate::tls_session::TlsSession;
 use crate::trust::{PeerChain, TrustTable};
@@ -47,6 +48,13 @@ impl Connector {
         Ok(Self { cluster_id: config.cluster_id, settings, tls: TrustTable::load(config)? })
     }
 
+    /// Returns whether other clients accept a feed from this connector's credential.
+    pub fn can_forward_log(&self) -> bool {
+        self.tls.as_ref().is_none_or(|tls| {
+            may_forward_log(tls.context.get_settings().certificate.as_ref(), self.cluster_id)
+        })
+    }
+
     /// Connects to `endpoint`, which listens at `address`.
     pub async fn connect(
         &self,
@@ -58,14 +66,17 @@ impl Connector {
             let peer_kind = match endpoint {
                 Endpoint::LogReplica(_) => PeerKind::LogReplicas,
                 Endpoint::Worker(_) | Endpoint::Relay(_) => PeerKind::PageServers,
+                Endpoint::Subscriber(_) => PeerKind::Clients,
             };
             let stream = self.open_stream(address, endpoint).await?;
             let mut connection = Connection::new(stream, None, peer_kind);
             connection.sender.send(|output| encode_preamble(output, self.cluster_id, endpoint));
             let reply: HandshakeReply = parse_reply(&connection.reader.read_frame().await?)?;
             let (version, peer_settings) = reply.into_parts();
-            version.check_node(endpoint.get_node(), ProtocolVersion::PREVIOUS)?;
-            self.check_settings(endpoint, peer_settings)?;
+            if let Some(node) = endpoint.get_node() {
+                version.check_node(node, ProtocolVersion::PREVIOUS)?;
+                self.check_settings(node, peer_settings)?;
+            }
             connection.reader.protocol_version = version;
             Ok(connection)
         });
@@ -75,7 +86,7 @@ impl Connector {
 
     fn check_settings(
         &self,
-        endpoint: Endpoint,
+        node: NodeId,
         peer_settings: Option<FixedSettings>,
     ) -> Result<(), ServiceError> {
         if let Some((settings, peer_settings)) = self.settings.as_ref().zip(peer_settings)
@@ -83,9 +94,8 @@ impl Connector {
         {
             return Err(ServiceError::SettingsMismatch {
                 reason: format!(
-                    "this node has {own_setting}, but {} has {peer_setting}; \
-                 correct the outdated cluster.toml, and start its node on an empty directory",
-                    endpoint.get_node()
+                    "this node has {own_setting}, but {node} has {peer_setting}; \
+                 correct the outdated cluster.toml, and start its node on an empty directory"
                 ),
             });
         }
@@ -98,12 +108,20 @@ impl Connector {
         configure_socket(&socket)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
         let Some(tls) = &self.tls else { return Ok(Stream::without_tls(socket)) };
-        let name = build_server_name(endpoint.get_node().to_label(), self.cluster_id);
+        let server_name =
+            endpoint.get_node().map(|node| build_server_name(node.to_label(), self.cluster_id));
         let snapshot = tls.context.get_snapshot(RELOAD_INTERVAL);
-        let config = snapshot.settings.client_config.clone();
+        let (config, name) = match &server_name {
+            Some(name) => (&snapshot.settings.client_config, name.clone()),
+            None => (&snapshot.settings.subscriber_config, socket.peer_addr()?.ip().into()),
+        };
         let TlsSession { opener, sealer, peer_chain: certificates } =
-            TlsSession::connect(config, name.clone(), &mut socket).await?;
-        let chain = PeerChain { certificates, server_name: Some(name) };
+            TlsSession::connect(config.clone(), name, &mut socket).await?;
+        if server_name.is_none() && !may_forward_log(certificates.first(), self.cluster_id) {
+            let reason = format!("{endpoint} has neither the writer nor the admin role");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
+        }
+        let chain = PeerChain { certificates, server_name };
         let credential = PeerCredential::new(tls.register_chain(chain, &snapshot), self.cluster_id);
         Ok(Stream::with_tls(socket, opener, sealer, credential))
     }

@@ -26,6 +26,7 @@ mod segment_counts;
 mod send_queue;
 mod sender;
 mod stream;
+mod subscriber_tls;
 mod tls;
 mod tls_input;
 mod tls_session;

@@ -1,7 +1,7 @@
 //! A node's listening socket. It survives bad peers and a shortage of file descriptors.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,19 @@ impl Listener {
         let socket = bind_socket(address).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen at {address}: {error}"))
         })?;
+        Self::new(config, socket, endpoints)
+    }
+
+    /// Listens at an ephemeral port of `host`, as the feed member `member`.
+    pub fn bind_subscriber(config: &ClusterConfig, host: IpAddr, member: u32) -> io::Result<Self> {
+        Self::new(config, listen_at((host, 0).into())?, vec![Endpoint::Subscriber(member)])
+    }
+
+    fn new(
+        config: &ClusterConfig,
+        socket: TcpListener,
+        endpoints: Vec<Endpoint>,
+    ) -> io::Result<Self> {
         let acceptor = Arc::new(Acceptor::new(config, endpoints)?);
         Ok(Self {
             socket,
@@ -97,7 +110,10 @@ impl Listener {
 }
 
 async fn bind_socket(address: &str) -> io::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    listen_at(lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?)
+}
+
+fn listen_at(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -36,25 +36,29 @@ pub enum Endpoint {
     Worker(WorkerId),
     /// The part of a page server that passes the log on to other servers.
     Relay(ServerId),
+    /// A client that forwards a feed, by its member id.
+    Subscriber(u32),
 }
 
 impl fmt::Display for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::LogReplica(_) => self.get_node().fmt(formatter),
+            Self::LogReplica(id) => NodeId::LogReplica(*id).fmt(formatter),
             Self::Worker(id) => id.fmt(formatter),
-            Self::Relay(_) => write!(formatter, "relay of {}", self.get_node()),
+            Self::Relay(id) => write!(formatter, "relay of {}", NodeId::PageServer(*id)),
+            Self::Subscriber(id) => write!(formatter, "subscriber {id}"),
         }
     }
 }
 
 impl Endpoint {
-    /// Returns the process that hosts the endpoint.
-    pub fn get_node(self) -> NodeId {
+    /// Returns the node that hosts the endpoint, unless a client does.
+    pub fn get_node(self) -> Option<NodeId> {
         match self {
-            Self::LogReplica(id) => NodeId::LogReplica(id),
-            Self::Worker(id) => NodeId::PageServer(id.server),
-            Self::Relay(id) => NodeId::PageServer(id),
+            Self::LogReplica(id) => Some(NodeId::LogReplica(id)),
+            Self::Worker(id) => Some(NodeId::PageServer(id.server)),
+            Self::Relay(id) => Some(NodeId::PageServer(id)),
+            Self::Subscriber(_) => None,
         }
     }
 }
@@ -91,6 +95,7 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
         Endpoint::LogReplica(replica) => (1, 0, replica.0),
         Endpoint::Worker(worker) => (2, worker.index, worker.server.0),
         Endpoint::Relay(server) => (3, 0, server.0),
+        Endpoint::Subscriber(id) => (4, 0, id),
     };
     output.put_slice(MAGIC);
     let reserve_flag = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
@@ -130,6 +135,7 @@ pub(crate) fn decode_preamble(preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preambl
         (1, _, id) => Endpoint::LogReplica(ReplicaId(id)),
         (2, index, id) => Endpoint::Worker(WorkerId { server: ServerId(id), index }),
         (3, _, id) => Endpoint::Relay(ServerId(id)),
+        (4, _, id) => Endpoint::Subscriber(id),
         (kind, ..) => return Err(format!("endpoint kind {kind} is unknown")),
     };
     let peer_kind = match (flagged_version & !RESERVE_FLAG) >> PEER_KIND_SHIFT {

@@ -24,13 +24,18 @@ use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig, vers
 use uuid::Uuid;
 
 use crate::TransportError;
+use crate::subscriber_tls::SubscriberVerifier;
 
 pub(crate) const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One version of the trusted authorities and of this process's credential.
 pub(crate) struct TlsSettings {
     pub client_config: Arc<ClientConfig>,
+    /// For a connection to another client.
+    pub subscriber_config: Arc<ClientConfig>,
     pub server_config: Arc<ServerConfig>,
+    /// This process's own.
+    pub certificate: Option<CertificateDer<'static>>,
     client_verifier: Arc<dyn ClientCertVerifier>,
     server_verifier: Arc<WebPkiServerVerifier>,
     authority_pem: Vec<u8>,
@@ -121,15 +126,20 @@ fn build_settings(
     let mut server_config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&version::TLS13])?
         .with_client_cert_verifier(client_verifier.clone())
-        .with_single_cert(chain, key)?;
+        .with_single_cert(chain.clone(), key)?;
     // A resumed session would skip the check of the certificate.
     client_config.resumption = Resumption::disabled();
     server_config.send_tls13_tickets = 0;
     // `TlsSession` takes over the traffic keys.
     client_config.enable_secret_extraction = true;
     server_config.enable_secret_extraction = true;
+    let mut subscriber_config = client_config.clone();
+    let subscriber_verifier = Arc::new(SubscriberVerifier(client_verifier.clone()));
+    subscriber_config.dangerous().set_certificate_verifier(subscriber_verifier);
     Ok(TlsSettings {
         client_config: client_config.into(),
+        subscriber_config: subscriber_config.into(),
+        certificate: chain.into_iter().next(),
         server_config: server_config.into(),
         client_verifier,
         server_verifier,

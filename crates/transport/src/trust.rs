@@ -30,7 +30,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 pub(crate) struct PeerChain {
     /// The peer's certificate and then its intermediates.
     pub certificates: Vec<CertificateDer<'static>>,
-    /// The peer's name, if it has accepted the connection.
+    /// The peer's name, if it is a node that has accepted the connection.
     pub server_name: Option<ServerName<'static>>,
 }
 

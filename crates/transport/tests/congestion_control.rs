@@ -31,7 +31,7 @@ async fn host_that_forbids_reno_still_connects() {
     let config = ClusterConfig { log_replicas: vec![replica], ..Default::default() };
     let (endpoint, connector) =
         (Endpoint::LogReplica(ReplicaId(0)), Connector::new(&config).unwrap());
-    let mut listener = Listener::bind(&config, endpoint.get_node()).await.unwrap();
+    let mut listener = Listener::bind(&config, endpoint.get_node().unwrap()).await.unwrap();
     let address = listener.get_local_address().unwrap().to_string();
     let accept = async { listener.accept().await.finish_handshake().await };
     tokio::try_join!(connector.connect(&address, endpoint), accept).unwrap();

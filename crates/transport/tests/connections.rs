@@ -62,7 +62,7 @@ async fn bind_listener(tls: Option<TlsConfig>) -> (Listener, String, Connector) 
     if config.tls.is_some() {
         CertificateAuthority::initialize(&config).unwrap();
     }
-    let listener = Listener::bind(&config, ENDPOINT.get_node()).await.unwrap();
+    let listener = Listener::bind(&config, ENDPOINT.get_node().unwrap()).await.unwrap();
     let address = listener.get_local_address().unwrap().to_string();
     (listener, address, Connector::new(&config).unwrap())
 }
@@ -85,7 +85,7 @@ async fn plaintext_frames_arrive_intact() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tls_frames_arrive_intact() {
     let directory = tempfile::tempdir().unwrap();
-    let credential = ENDPOINT.get_node().to_label();
+    let credential = ENDPOINT.get_node().unwrap().to_label();
     check_connections(Some(TlsConfig { directory: directory.path().into(), credential })).await;
 }
 
@@ -93,7 +93,7 @@ async fn tls_frames_arrive_intact() {
 async fn backlog_limit_closes_only_the_connections_that_have_stalled_longest() {
     const BODY_BYTES: usize = 8 << 20;
     let directory = tempfile::tempdir().unwrap();
-    let credential = ENDPOINT.get_node().to_label();
+    let credential = ENDPOINT.get_node().unwrap().to_label();
     for tls in [None, Some(TlsConfig { directory: directory.path().into(), credential })] {
         let (mut listener, address, connector) = bind_listener(tls).await;
         let (limit, mut pairs) = (BacklogLimit::new(2 * BODY_BYTES), Vec::new());

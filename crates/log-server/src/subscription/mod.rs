@@ -24,6 +24,7 @@ use self::partitions::LivePartitions;
 pub(crate) use self::session::SubscriptionSession;
 use self::target::Target;
 use crate::LogHandle;
+use crate::feed_trees::FeedService;
 
 /// How often an idle subscriber gets a frame.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(80);
@@ -37,6 +38,7 @@ type Subscribers = Vec<Subscriber<Target>>;
 #[derive(Clone)]
 pub(crate) struct Subscriptions {
     pub handle: LogHandle,
+    pub feeds: Arc<FeedService>,
     partitions: Arc<LivePartitions>,
 }
 
@@ -46,7 +48,7 @@ impl Subscriptions {
         let (catch_up_sender, catch_up_receiver) = mpsc::unbounded_channel();
         let partitions = Arc::new(LivePartitions::spawn(&handle, catch_up_sender)?);
         tokio::spawn(CatchUp::new(handle.clone()).feed_subscribers(catch_up_receiver));
-        Ok(Self { handle, partitions })
+        Ok(Self { handle, feeds: Arc::new(FeedService::new()), partitions })
     }
 }
 

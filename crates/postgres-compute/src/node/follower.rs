@@ -60,5 +60,5 @@ async fn serve_connection(
         sender.send_wal(&wal).await?;
     }
     let log = LogReader::new(Some(&context.client), &context.store, sender.get_position());
-    sender.send_log(log, feedback).await
+    sender.send_log(log.through_peers(), feedback).await
 }

@@ -23,7 +23,7 @@ pub fn build_frame(kind: FrameKind, body: &[u8]) -> Vec<u8> {
 }
 
 pub async fn open_connection(config: &ClusterConfig, endpoint: Endpoint) -> Connection {
-    let address = config.find_node(endpoint.get_node()).unwrap().address;
+    let address = config.find_node(endpoint.get_node().unwrap()).unwrap().address;
     Connector::new(config).unwrap().connect(address, endpoint).await.unwrap()
 }
 

@@ -37,7 +37,7 @@ pub fn build_config(cluster: &TestCluster, credential: &str) -> ClusterConfig {
 }
 
 async fn try_connect(config: &ClusterConfig, endpoint: Endpoint) -> Result<Connection, String> {
-    let address = config.find_node(endpoint.get_node()).unwrap().address;
+    let address = config.find_node(endpoint.get_node().unwrap()).unwrap().address;
     Connector::new(config)
         .unwrap()
         .connect(address, endpoint)
@@ -88,6 +88,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "get_server_status",
             "get_shard_map",
             "get_shard_map_version",
+            "join_feed",
             "list_clients",
             "list_leases",
             "list_pages",
@@ -186,7 +187,7 @@ async fn peers_without_a_certificate_of_this_cluster_cannot_connect() {
     let [leader, worker] = list_endpoints(&cluster).await;
     let mut misdirected_config = config.clone();
     misdirected_config.page_servers[0].address =
-        config.find_node(leader.get_node()).unwrap().address.into();
+        config.find_node(leader.get_node().unwrap()).unwrap().address.into();
     expect_refusal(&misdirected_config, worker, "not valid for name").await;
 }
 
@@ -206,7 +207,7 @@ async fn connect_without_certificate(
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let node = config.find_node(endpoint.get_node()).unwrap();
+    let node = config.find_node(endpoint.get_node().unwrap()).unwrap();
     let name = format!("{}.{}.surgepage.invalid", node.id.to_label(), config.cluster_id);
     let socket = tokio::net::TcpStream::connect(node.address).await?;
     let connector = tokio_rustls::TlsConnector::from(Arc::new(client_config));

@@ -7,6 +7,7 @@ mod disks;
 mod duplicate_ids;
 mod epochs;
 mod failover;
+mod feeds;
 mod forced_recovery;
 mod full_log;
 mod handover;
