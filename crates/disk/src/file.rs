@@ -90,6 +90,10 @@ impl DiskFile {
                 rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)
                     .map_err(|error| io::Error::other(format!("O_DIRECT is refused: {error}")))?;
             }
+            // A read that updates the access time can sleep on the file system's journal. The flag is
+            // refused for another user's file.
+            let _ =
+                rustix::fs::fcntl_setfl(&file, rustix::fs::fcntl_getfl(&file)? | OFlags::NOATIME);
             let allocated_end = file.metadata()?.len().into();
             Ok(OpenFile { file, path: path.to_owned(), is_direct, allocated_end })
         };
