@@ -32,10 +32,11 @@ impl StoreBuilder {
         config: &StoreConfig,
         expected_journal_bytes: u64,
     ) -> io::Result<Self> {
+        let config = &StoreConfig { spare_slot_fraction: 0.0, ..*config };
         let StoreConfig { shard_count, memory_limit_bytes, .. } = *config;
         Ok(Self {
             catalog: Catalog::new(shard_count, memory_limit_bytes, expected_journal_bytes)?,
-            storage: Storage::new(&previous_manifest, 0.0),
+            storage: Storage::new(&previous_manifest, config),
             committer: Committer::new(previous_manifest),
         })
     }
@@ -73,7 +74,9 @@ impl StoreBuilder {
 
     /// Keeps the new manifest's image marker out of a slot that the previous manifest names.
     pub fn claim_image(&mut self, content: Content) {
-        content.get_slot().inspect(|slot| _ = self.storage.images.slots.claim_slot(*slot));
+        content
+            .get_address()
+            .inspect(|address| _ = self.storage.images.slots.claim_image(*address));
     }
 
     /// Adds the next version of a page of the current stripe, and the `records` that follow it up

@@ -41,6 +41,10 @@ pub struct StoreConfig {
     /// The image file grows until its free slots are this share of its used ones. More free slots
     /// mean longer sequential writes.
     pub spare_slot_fraction: f64,
+    /// Whether new images are compressed. That saves about a third of a PostgreSQL ledger's written
+    /// bytes, but doubles the CPU time of an image. So it is off unless the disk's write rate is the
+    /// limit. See `journal/design/store/fewer-disk-bytes.md`.
+    pub compresses_images: bool,
 }
 
 impl StoreConfig {
@@ -54,6 +58,7 @@ impl StoreConfig {
             memory_limit_bytes,
             segment_bytes: 2 << 20,
             spare_slot_fraction: 0.5,
+            compresses_images: false,
         }
     }
 }

@@ -228,9 +228,9 @@ fn look_up_pages(
 /// replay a disk read. Most of PostgreSQL's full-page images are followed by such a change.
 fn cache_unwritten_base(pages: &mut Pages, ordinal: Ordinal) {
     let (Catalog { table, arena, .. }, Storage { images, io, .. }) =
-        (&mut pages.catalog, &pages.storage);
+        (&mut pages.catalog, &mut pages.storage);
     let Version { position, content } = table.activate_page(ordinal).latest;
-    if let Some(image) = content.get_slot().and_then(|slot| images.get_unwritten_image(slot, io)) {
+    if let Some(image) = images.find_unwritten_image(content, io) {
         pages.cache.offer_page(ordinal, (position, image), Admission::Always, table, arena);
     }
 }

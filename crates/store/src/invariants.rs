@@ -1,10 +1,11 @@
 //! Checks a store's whole state against its invariants, for tests and the simulator.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use surgepage_format::Position;
 
 use crate::catalog::{ActivePage, Catalog, QueueState, list_ordinals};
+use crate::location::ImageAddress;
 use crate::pages::Pages;
 use crate::record::{iter_records, sum_cost_nanos};
 use crate::replay::Replay;
@@ -14,15 +15,20 @@ pub(crate) fn assert_invariants(pages: &Pages, replay: &Replay) {
     let Catalog { table, totals, retired, .. } = &pages.catalog;
     assert!(pages.horizon <= pages.received, "the horizon is past the received position");
     assert!(replay.applied <= pages.received, "the applied position is past the received one");
-    let mut used_slots = BTreeSet::new();
-    let mut claim_slot = |slot: u32| {
-        assert!(used_slots.insert(slot), "image slot {slot} has two owners");
-        assert!(!pages.storage.images.slots.is_free(slot), "image slot {slot} is used and free");
+    let mut image_counts = BTreeMap::<u32, usize>::new();
+    let mut claim_image = |address: ImageAddress| {
+        for slot in address.get_slots() {
+            let count = image_counts.entry(slot).or_default();
+            *count += 1;
+            assert!(*count == 1 || address.is_compressed(), "image slot {slot} has two owners");
+            let max_count = pages.storage.images.slots.count_images(slot);
+            assert!(*count <= max_count, "image slot {slot} counts only {max_count} images");
+        }
     };
-    retired.slots.iter().copied().for_each(&mut claim_slot);
+    retired.images.iter().copied().for_each(&mut claim_image);
     let (mut present_count, mut pending_count, mut heap_bytes) = (0, 0, 0);
     for stripe_index in 0..table.get_stripe_count() {
-        table.list_inactive_slots(stripe_index).for_each(&mut claim_slot);
+        table.list_inactive_images(stripe_index).for_each(&mut claim_image);
         let ordinals = list_ordinals(stripe_index);
         let pending_pages =
             ordinals.clone().filter(|ordinal| table.get_oldest_pending(*ordinal).is_some());
@@ -38,8 +44,9 @@ pub(crate) fn assert_invariants(pages: &Pages, replay: &Replay) {
             let Some(page) = table.get_active(ordinal) else { continue };
             assert_eq!(page.ordinal, ordinal, "the entry names another page's state");
             assert_page_invariants(pages, replay, page);
-            let slots = page.list_versions().filter_map(|version| version.content.get_slot());
-            slots.for_each(&mut claim_slot);
+            let addresses =
+                page.list_versions().filter_map(|version| version.content.get_address());
+            addresses.for_each(&mut claim_image);
             heap_bytes += page.get_heap_bytes() as u64;
         }
     }

@@ -81,7 +81,7 @@ impl Pages {
             shard_sweeps: BTreeMap::new(),
             damage: DamagedPages::default(),
             policy: StorePolicy::new(config),
-            slot_owners: SlotOwners::new(config.memory_limit_bytes)?,
+            slot_owners: SlotOwners::new(config)?,
             counters: StoreCounters::default(),
         })
     }

@@ -10,7 +10,7 @@ use crate::checksum::verify_content_checksum;
 use crate::location::{Content, Run};
 use crate::pages::Pages;
 use crate::record::{Record, get_first_position, iter_records, split_records};
-use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, StoreFile, get_slot_offset};
+use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, StoreFile, decompress_image};
 
 /// A read waits for replay instead of loading more pending runs than this.
 pub(crate) const MAX_RUNS_PER_READ: usize = 8;
@@ -175,8 +175,9 @@ impl Reconstruction {
             priority,
             file: StoreFile::Images,
             offset: 0,
-            length: PAGE_SIZE as u32,
+            length: 0,
             checksum: 0,
+            is_compressed: false,
             output_offset: 0,
             is_alone: plan.isolates_loads,
         };
@@ -184,15 +185,17 @@ impl Reconstruction {
             let image =
                 cache.use_page(catalog.table.get_cache_handle(plan.ordinal), &catalog.arena);
             state.data = PageData::Loaded(storage.io.copy_to_buffer(image));
-        } else if let Some(Content { slot, checksum }) =
-            plan.base.filter(|base| base.get_slot().is_some())
+        } else if let Some(base) = plan.base
+            && let Some(address) = base.get_address()
         {
-            if let Some(&image) = storage.images.get_unwritten_image(slot, &storage.io) {
+            if let Some(&image) = storage.images.find_unwritten_image(base, &storage.io) {
                 state.data = PageData::Loaded(storage.io.copy_to_buffer(&image));
             } else {
                 storage.io.push_load(Load {
-                    offset: get_slot_offset(slot),
-                    checksum,
+                    offset: address.get_offset(),
+                    length: address.get_length() as u32,
+                    checksum: base.checksum,
+                    is_compressed: address.is_compressed(),
                     ..image_load
                 });
                 state.missing_load_count += 1;
@@ -271,6 +274,13 @@ impl Reconstruction {
     ) -> Result<u32, LoadFailure> {
         let (buffer, offset) = data.ok_or(LoadFailure::ReadError)?;
         let bytes = &buffer[offset..][..load.length as usize];
+        if load.is_compressed {
+            let mut page = pages.storage.io.take_buffer(PAGE_SIZE);
+            decompress_image(bytes, load.checksum, page.as_page_mut())
+                .ok_or(LoadFailure::ChecksumMismatch)?;
+            self.data = PageData::Loaded(page);
+            return Ok(load.checksum);
+        }
         let checksum =
             verify_content_checksum(bytes, load.checksum).ok_or(LoadFailure::ChecksumMismatch)?;
         if load.file == StoreFile::Runs {

@@ -11,7 +11,7 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use crate::catalog::{Catalog, Ordinal, PageChange, QueueState, ShardState, SweepPoint, Update};
 use crate::checksum::verify_content_checksum;
-use crate::location::Run;
+use crate::location::{ImageAddress, Run};
 use crate::maintenance::StagedHistories;
 use crate::migration::migrate_store;
 use crate::open_checks::{check_length, check_shard_count, read_bytes};
@@ -134,7 +134,7 @@ fn recover_catalog(
     let mut catalog = Catalog::new(manifest.shard_count, config.memory_limit_bytes, journal_bytes)?;
     let uses_huge_pages = journal_bytes >= MIN_JOURNAL_BYTES_FOR_HUGE_PAGES;
     catalog.use_huge_pages(uses_huge_pages);
-    let mut storage = Storage::new(manifest, config.spare_slot_fraction);
+    let mut storage = Storage::new(manifest, config);
     let mut next_expiry: Option<RecoveryExpiry> = None;
     let prepare_chunk = |catalog: &mut Catalog, chunk, entries: &[Entry<'_>]| {
         let Catalog { table, file_sizes, .. } = &*catalog;
@@ -252,15 +252,20 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
         runs.add_reference(run.get_offset());
         run_bytes = run_bytes.max(run.get_offset() + run.get_length() as u64);
     };
-    let mut claim_slot = |slot: u32| match images.slots.claim_slot(slot) {
+    let mut claim_image = |address: ImageAddress| match images.slots.claim_image(address) {
         true => Ok(()),
-        false => Err(OpenError::Corrupt(format!("two page versions name image slot {slot}"))),
+        false => {
+            Err(OpenError::Corrupt(format!("two page versions name image slot {}", address.0)))
+        }
     };
-    manifest.image_marker.iter().try_for_each(|marker| claim_slot(marker.slot))?;
+    manifest
+        .image_marker
+        .iter()
+        .try_for_each(|marker| claim_image(ImageAddress::from_slot(marker.slot)))?;
     let mut active_ordinals = Vec::with_capacity(catalog.table.get_active_count() - packed_count);
     for stripe_index in 0..catalog.table.get_stripe_count() {
         let table = &catalog.table;
-        table.list_inactive_slots(stripe_index).try_for_each(&mut claim_slot)?;
+        table.list_inactive_images(stripe_index).try_for_each(&mut claim_image)?;
         table.packed_pages.list_runs(stripe_index).for_each(|(_, packed)| add_run(&packed.run));
         active_ordinals
             .extend(list_masked_ordinals(stripe_index, table.get_active_mask(stripe_index)));
@@ -271,12 +276,12 @@ fn index_pages(pages: &mut Pages, manifest: &Manifest) -> Result<u64, OpenError>
             // A page that the journal has unpacked has no queue entry yet either.
             catalog.table.activate_page(ordinal).queue_state = QueueState::Unqueued;
             catalog.expire_page(ordinal, manifest.horizon, horizon);
-            catalog.table.get_content(ordinal).get_slot().map_or(Ok(()), &mut claim_slot)?;
+            catalog.table.get_content(ordinal).get_address().map_or(Ok(()), &mut claim_image)?;
             let Some(page) = catalog.table.get_active(ordinal) else { continue };
             pending_pages
                 .extend(page.has_pending_records().then_some((page.oldest_pending, ordinal)));
-            (page.older_versions.iter().filter_map(|version| version.content.get_slot()))
-                .try_for_each(&mut claim_slot)?;
+            (page.older_versions.iter().filter_map(|version| version.content.get_address()))
+                .try_for_each(&mut claim_image)?;
             page.runs.iter().for_each(&mut add_run);
             let positions = page.list_versions().map(|version| version.position);
             versions.extend(

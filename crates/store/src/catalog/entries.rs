@@ -267,7 +267,8 @@ mod tests {
         for slot in 0..10_000 {
             let ordinal = random.u32(..STRIPE_COUNT * STRIPE_PAGES);
             if random.u32(..3) > 0 {
-                let content = Content { slot, checksum: ordinal };
+                let content =
+                    Content { address: crate::location::ImageAddress(slot), checksum: ordinal };
                 (table[ordinal].content, expected[ordinal as usize].content) = (content, content);
             } else {
                 for ordinal in list_ordinals(ordinal / STRIPE_PAGES) {

@@ -12,16 +12,16 @@ use super::entries::{CacheHandle, Entry, EntryTable};
 use super::packed::PackedPages;
 use super::packed_run::PackedRun;
 use super::page::{ActivePage, QueueState};
-use crate::location::Content;
+use crate::location::{Content, ImageAddress};
 use crate::memory::{MappedList, Reservation};
 use crate::ordinal::Ordinal;
 use crate::prefetch::prefetch;
 
-/// The slot of an entry whose checksum is the index of an [`ActivePage`].
-const ACTIVE: u32 = Content::DAMAGED.slot - 1;
+/// The address of an entry whose checksum is the index of an [`ActivePage`].
+const ACTIVE: ImageAddress = ImageAddress::from_marker(255);
 
 /// The entry of a packed page without an image. That of any other has its content.
-const PACKED_ABSENT: Content = Content { slot: ACTIVE - 1, checksum: 0 };
+const PACKED_ABSENT: Content = Content { address: ImageAddress::from_marker(254), checksum: 0 };
 
 const STALE_ENTRIES_PER_STEP: usize = 64;
 
@@ -30,7 +30,7 @@ pub(crate) type StripeContents = [Content; STRIPE_PAGES as usize];
 impl Entry {
     #[inline]
     fn get_active_index(&self) -> Option<usize> {
-        (self.content.slot == ACTIVE).then_some(self.content.checksum as usize)
+        (self.content.address == ACTIVE).then_some(self.content.checksum as usize)
     }
 }
 
@@ -160,15 +160,15 @@ impl PageTable {
     #[inline]
     pub fn get_active_mask(&self, stripe_index: u32) -> u32 {
         let (first_ordinal, entries) = self.entries.get_entries(stripe_index);
-        let bits = entries.iter().rev().map(|entry| u32::from(entry.content.slot == ACTIVE));
+        let bits = entries.iter().rev().map(|entry| u32::from(entry.content.address == ACTIVE));
         bits.fold(0, |mask, bit| mask << 1 | bit) << (first_ordinal % STRIPE_PAGES)
     }
 
-    /// Returns the image slots of the stripe's pages that are not active.
+    /// Returns the images of the stripe's pages that are not active.
     #[inline]
-    pub fn list_inactive_slots(&self, stripe_index: u32) -> impl Iterator<Item = u32> {
+    pub fn list_inactive_images(&self, stripe_index: u32) -> impl Iterator<Item = ImageAddress> {
         let entries = self.entries.get_entries(stripe_index).1.iter();
-        entries.map(|entry| entry.content.slot).filter(|slot| *slot < PACKED_ABSENT.slot)
+        entries.filter_map(|entry| entry.content.get_address())
     }
 
     /// Returns whether the page may exist at some retained position.
@@ -187,7 +187,7 @@ impl PageTable {
     #[inline]
     pub fn get_content(&self, ordinal: Ordinal) -> Content {
         match self.entries[ordinal].content {
-            Content { slot: ACTIVE, checksum: index } => {
+            Content { address: ACTIVE, checksum: index } => {
                 self.active_pages[index as usize].latest.content
             }
             PACKED_ABSENT => Content::ABSENT,
@@ -199,10 +199,12 @@ impl PageTable {
     pub fn set_checksum(&mut self, ordinal: Ordinal, content: Content) {
         if let Some(page) = self.get_active_mut(ordinal) {
             let mut versions = page.older_versions.iter_mut().chain([&mut page.latest]);
-            if let Some(version) = versions.rfind(|version| version.content.slot == content.slot) {
+            if let Some(version) =
+                versions.rfind(|version| version.content.address == content.address)
+            {
                 version.content = content;
             }
-        } else if self.entries[ordinal].content.slot == content.slot {
+        } else if self.entries[ordinal].content.address == content.address {
             self.entries[ordinal].content = content;
         }
     }
@@ -277,7 +279,7 @@ impl PageTable {
 
     #[inline]
     pub fn is_active(&self, ordinal: Ordinal) -> bool {
-        self.entries[ordinal].content.slot == ACTIVE
+        self.entries[ordinal].content.address == ACTIVE
     }
 
     #[inline]
@@ -316,7 +318,7 @@ impl PageTable {
             self.active_pages.push(ActivePage::default());
             length
         });
-        self.entries[ordinal].content = Content { slot: ACTIVE, checksum: index };
+        self.entries[ordinal].content = Content { address: ACTIVE, checksum: index };
         &mut self.active_pages[index as usize]
     }
 
@@ -351,7 +353,7 @@ impl PageTable {
         let Some(first_page) = self.active_pages.first() else { return };
         for ordinal in ordinals {
             let content = self.entries[ordinal].content;
-            let index = select_unpredictable(content.slot == ACTIVE, content.checksum, 0);
+            let index = select_unpredictable(content.address == ACTIVE, content.checksum, 0);
             prefetch(self.active_pages.get(index as usize).unwrap_or(first_page));
         }
     }

@@ -70,7 +70,9 @@ impl MemoryLimit {
 
     fn get_fixed_bytes(&self, pages: &Pages) -> u64 {
         get_index_bytes(pages)
-            + (pages.cache.get_metadata_bytes() + pages.slot_owners.get_memory_bytes()) as u64
+            + (pages.cache.get_metadata_bytes()
+                + pages.slot_owners.get_memory_bytes()
+                + pages.storage.images.slots.get_memory_bytes()) as u64
             + IO_MEMORY_BYTES.min(self.total_bytes / 4)
     }
 

@@ -64,7 +64,7 @@ pub(super) fn run_step(
 
 /// Returns whether the stripe's pages would take more memory as active ones than a truncation does.
 fn needs_memory(pages: &Pages, first_ordinal: Ordinal) -> bool {
-    pages.catalog.table.list_inactive_slots(first_ordinal / STRIPE_PAGES).count() > 2
+    pages.catalog.table.list_inactive_images(first_ordinal / STRIPE_PAGES).count() > 2
 }
 
 impl TruncationSweep {

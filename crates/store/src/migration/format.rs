@@ -98,7 +98,9 @@ impl From<Content> for location::Content {
     fn from(content: Content) -> Self {
         match content {
             Content::Absent => Self::ABSENT,
-            Content::Stored { slot, checksum } => Self { slot, checksum },
+            Content::Stored { slot, checksum } => {
+                Self { address: crate::location::ImageAddress::from_slot(slot), checksum }
+            }
             Content::RedoFailed => Self::REDO_FAILED,
             Content::Damaged => Self::DAMAGED,
         }

@@ -16,7 +16,7 @@ pub(crate) use self::request::OpenRead;
 pub use self::request::{ReadKind, ReadReply, ReadRequest, WaitCause};
 use crate::ReadError;
 use crate::catalog::{Ordinal, PageChange};
-use crate::location::Content;
+use crate::location::{Content, ImageAddress};
 use crate::memory::Admission;
 use crate::pages::Pages;
 use crate::prefetch::BATCH_PAGES;
@@ -183,8 +183,8 @@ impl Reads {
             && (read.request.kind, load.file) == (ReadKind::Scrub, StoreFile::Images)
             && let Some(ordinal) = pages.directory.find_page(read.request.page_id)
         {
-            let slot = (load.offset / PAGE_SIZE as u64) as u32;
-            pages.change_page(ordinal, PageChange::SetChecksum(Content { slot, checksum }));
+            let address = ImageAddress::from_slot((load.offset / PAGE_SIZE as u64) as u32);
+            pages.change_page(ordinal, PageChange::SetChecksum(Content { address, checksum }));
         }
         if !state.is_waiting_for_disk() {
             self.runnable_ids.push_back(read_id);

@@ -7,7 +7,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{Ordinal, list_ordinals};
 use crate::pages::Pages;
-use crate::storage::{MAX_GAP_SLOTS, TRANSFER_BYTES};
+use crate::storage::{MAX_GAP_BYTES, TRANSFER_BYTES};
 
 /// A stripe with this many pending pages is replayed as a whole, in a few large transfers.
 pub(super) const MIN_DENSE_STRIPE_PAGES: u8 = 24;
@@ -16,7 +16,9 @@ pub(super) const MIN_DENSE_STRIPE_PAGES: u8 = 24;
 /// probably combine more records in its image.
 const MIN_NEIGHBOR_AGE_PERCENT: u64 = 30;
 
-const MAX_SPAN_SLOTS: u32 = (TRANSFER_BYTES / PAGE_SIZE) as u32;
+/// The limits of one disk read, between the offsets of two adjacent images and of any two.
+const MAX_STEP_BYTES: u64 = MAX_GAP_BYTES + PAGE_SIZE as u64;
+const MAX_SPAN_BYTES: u64 = (TRANSFER_BYTES - PAGE_SIZE) as u64;
 
 type PageList = ArrayVec<Ordinal, { STRIPE_PAGES as usize }>;
 
@@ -32,53 +34,53 @@ pub(super) fn list_pages_to_replay(pages: &Pages, ordinal: Ordinal) -> PageList 
     let Some(position) = table.get_oldest_pending(ordinal) else { return ordinals };
     ordinals.push(ordinal);
     if pages.get_policy().replays_neighbors
-        && let Some(slot) = find_uncached_slot(pages, ordinal)
+        && let Some(offset) = find_uncached_offset(pages, ordinal)
     {
         let min_age = pages.received.bytes_since(position) / 100 * MIN_NEIGHBOR_AGE_PERCENT;
-        add_neighbors(pages, slot, Position(pages.received.0 - min_age), &mut ordinals);
+        add_neighbors(pages, offset, Position(pages.received.0 - min_age), &mut ordinals);
     }
     ordinals
 }
 
-/// Adds the pages around `slot` that one disk read covers, and that have a pending record at or
-/// before `max_position`.
-fn add_neighbors(pages: &Pages, slot: u32, max_position: Position, ordinals: &mut PageList) {
-    let nearest_slots =
-        slot.saturating_sub(MAX_GAP_SLOTS + 1)..slot.saturating_add(MAX_GAP_SLOTS + 2);
-    pages.catalog.table.prefetch_pages(nearest_slots.map(|slot| pages.slot_owners.get_owner(slot)));
-    let mut span_slots = 1;
+/// Adds the pages around the image at `offset` that one disk read covers, and that have a pending
+/// record at or before `max_position`.
+fn add_neighbors(pages: &Pages, offset: u64, max_position: Position, ordinals: &mut PageList) {
+    let (owners, unit_bytes) = (&pages.slot_owners, pages.slot_owners.unit_bytes);
+    let nearest_offsets = offset.saturating_sub(MAX_STEP_BYTES)..=offset + MAX_STEP_BYTES;
+    let nearest_offsets = nearest_offsets.step_by(unit_bytes as usize);
+    pages.catalog.table.prefetch_pages(nearest_offsets.map(|offset| owners.get_owner(offset)));
+    let mut span_bytes = 0;
     for direction in [1, -1] {
-        let (mut last_distance, mut distance) = (0, 1);
-        while distance - last_distance <= MAX_GAP_SLOTS + 1
-            && span_slots + distance <= MAX_SPAN_SLOTS
+        let (mut last_distance, mut distance) = (0, unit_bytes);
+        while distance - last_distance <= MAX_STEP_BYTES && span_bytes + distance <= MAX_SPAN_BYTES
         {
-            let other_slot = slot.checked_add_signed(direction * distance as i32);
+            let other_offset = offset.checked_add_signed(direction * distance as i64);
             if let Some(other) =
-                other_slot.and_then(|slot| find_neighbor(pages, slot, max_position))
+                other_offset.and_then(|offset| find_neighbor(pages, offset, max_position))
             {
                 ordinals.push(other);
                 last_distance = distance;
             }
-            distance += 1;
+            distance += unit_bytes;
         }
-        span_slots += last_distance;
+        span_bytes += last_distance;
     }
 }
 
-fn find_neighbor(pages: &Pages, slot: u32, max_position: Position) -> Option<Ordinal> {
-    let ordinal = pages.slot_owners.get_owner(slot);
+fn find_neighbor(pages: &Pages, offset: u64, max_position: Position) -> Option<Ordinal> {
+    let ordinal = pages.slot_owners.get_owner(offset);
     let page = pages.catalog.table.get_active(ordinal)?;
     let is_due = page.has_pending_records() && page.oldest_pending <= max_position;
     (is_due
         && !page.is_replaying
-        && find_uncached_slot(pages, ordinal) == Some(slot)
+        && find_uncached_offset(pages, ordinal) == Some(offset)
         && pages.is_ready(ordinal))
     .then_some(ordinal)
 }
 
-/// Returns the slot that a replay of the page will probably read.
-fn find_uncached_slot(pages: &Pages, ordinal: Ordinal) -> Option<u32> {
+/// Returns the offset of the image that a replay of the page will probably read.
+fn find_uncached_offset(pages: &Pages, ordinal: Ordinal) -> Option<u64> {
     let table = &pages.catalog.table;
     let is_cached = table.get_cache_handle(ordinal).get_frame_index().is_some();
-    table.get_content(ordinal).get_slot().filter(|_| !is_cached)
+    Some(table.get_content(ordinal).get_address().filter(|_| !is_cached)?.get_offset())
 }

@@ -169,7 +169,8 @@ impl ReplayTask {
             ordinal,
             PageChange::AddVersion { version, oldest_pending, replaces_latest },
         );
-        pages.catalog.table.activate_page(ordinal).is_latest_derived = content.get_slot().is_some();
+        pages.catalog.table.activate_page(ordinal).is_latest_derived =
+            content.get_address().is_some();
         pages.schedule_expiry(ordinal, position);
     }
 }

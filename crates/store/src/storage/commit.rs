@@ -10,7 +10,7 @@ use surgepage_protocol::planted_bug::PlantedBug;
 
 use super::io_queue::Barrier;
 use super::{ImageLifetime, ImageMarker, IoPurpose, IoQueue, Manifest, Storage, StoreFile};
-use crate::location::RetiredSpace;
+use crate::location::{ImageAddress, RetiredSpace};
 
 const FREED_ITEMS_PER_STEP: usize = 2048;
 
@@ -68,10 +68,10 @@ impl Committer {
             let token = manifest.sequence << 32 | u64::from(journal.end.previous_checksum);
             let mut image = [0; PAGE_SIZE];
             image.as_chunks_mut().0.fill(token.to_le_bytes());
-            let slot = images.write_image(&image, ImageLifetime::Long, io).slot;
+            let slot = images.write_raw(&image, ImageLifetime::Long, io);
             images.flush_images(io);
             let previous = manifest.image_marker.replace(ImageMarker { slot, token });
-            retired.slots.extend(previous.map(|marker| marker.slot));
+            retired.images.extend(previous.map(|marker| ImageAddress::from_slot(marker.slot)));
         }
         let mut files = std::mem::take(&mut io.unsynced_files);
         files.remove(&StoreFile::Manifest);

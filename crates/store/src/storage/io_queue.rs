@@ -26,8 +26,7 @@ const MAX_POOLED_RECORD_LISTS: usize = 64;
 const SIZE_CLASS_COUNT: usize = (TRANSFER_BYTES / BLOCK_BYTES).ilog2() as usize + 1;
 
 /// Loads that are at most this far apart share a request.
-pub(crate) const MAX_GAP_SLOTS: u32 = 3;
-const MAX_GAP_BYTES: u64 = MAX_GAP_SLOTS as u64 * PAGE_SIZE as u64;
+pub(crate) const MAX_GAP_BYTES: u64 = 3 * PAGE_SIZE as u64;
 
 slotmap::new_key_type! {
     pub(crate) struct ReadId;
@@ -48,6 +47,8 @@ pub(crate) struct Load {
     pub offset: u64,
     pub length: u32,
     pub checksum: u32,
+    /// Whether the blocks hold a compressed image.
+    pub is_compressed: bool,
     /// Where a run belongs among its owner's records.
     pub output_offset: usize,
     /// Whether the load has its request to itself. If the owner has not set it, the queue decides.

@@ -11,7 +11,7 @@
 //! | 16 | entries |
 //!
 //! An entry is the byte 255, a `u32` ordinal and a [`Record`]; or the byte 254, a `u32` stripe
-//! index, its first page, each page's `u32` slot and checksum, and the `u32` mask, the `u64` base
+//! index, its first page, each page's `u32` address and checksum, and the `u32` mask, the `u64` base
 //! and the runs of its [`PackedRuns`]; or an [`Update`].
 
 use std::collections::VecDeque;
@@ -26,7 +26,7 @@ use super::{
 };
 use crate::OpenError;
 use crate::catalog::{EncodedRun, Ordinal, PackedRuns, StripeContents, Update};
-use crate::location::{Content, RetiredSpace};
+use crate::location::{Content, ImageAddress, RetiredSpace};
 use crate::record::Record;
 
 /// Returns the checksum that belongs in the first 4 bytes of `bytes`.
@@ -82,7 +82,7 @@ pub(crate) fn decode_stripe(body: &[u8; STRIPE_BODY_BYTES]) -> (PageId, StripeCo
     let (page_id, fields) = body.split_first_chunk().expect("the body begins with a page id");
     let contents = std::array::from_fn(|offset| {
         let field = u64::from_le_bytes(fields.as_chunks().0[offset]);
-        Content { slot: field as u32, checksum: (field >> 32) as u32 }
+        Content { address: ImageAddress(field as u32), checksum: (field >> 32) as u32 }
     });
     (PageId::from_bytes(page_id), contents)
 }
@@ -142,7 +142,8 @@ impl Journal {
         let (page_id, fields) = body.split_at_mut(PageId::ENCODED_BYTES);
         page_id.copy_from_slice(&first_page.to_bytes());
         for (field, content) in fields.as_chunks_mut().0.iter_mut().zip(contents) {
-            *field = (u64::from(content.checksum) << 32 | u64::from(content.slot)).to_le_bytes();
+            *field =
+                (u64::from(content.checksum) << 32 | u64::from(content.address.0)).to_le_bytes();
         }
     }
 

@@ -1,6 +1,7 @@
 //! A store's files: what is written where, and when space may be used again.
 
 mod commit;
+mod compressed_image;
 mod images;
 mod io;
 mod io_queue;
@@ -15,6 +16,7 @@ use std::ops::Range;
 use surgepage_format::Position;
 
 pub(crate) use commit::Committer;
+pub(crate) use compressed_image::decompress_image;
 pub(crate) use images::{ImageWriter, get_slot_offset};
 pub use io::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, IoBuffer, IoKind, IoPriority, IoRequest, IoTag,
@@ -22,7 +24,7 @@ pub use io::{
 };
 pub(crate) use io::{IoPurpose, TRANSFER_BYTES};
 pub(crate) use io_queue::{
-    IoQueue, Load, LoadOwner, MAX_GAP_SLOTS, MAX_UNFINISHED_WRITE_BYTES, ReadId,
+    IoQueue, Load, LoadOwner, MAX_GAP_BYTES, MAX_UNFINISHED_WRITE_BYTES, ReadId,
 };
 pub(crate) use journal::{
     Entry, Journal, JournalCursor, compute_salted_checksum, decode_stripe, read_journal,
@@ -33,6 +35,7 @@ pub(crate) use manifest::{
 pub(crate) use runs::{RunLifetime, RunWriter};
 pub(crate) use slots::{ImageLifetime, SlotAllocator};
 
+use crate::StoreConfig;
 use crate::location::{RetiredSpace, Run};
 use crate::record::{DEFAULT_CHAIN_LIMIT_NANOS, Record};
 
@@ -46,10 +49,13 @@ pub(crate) struct Storage {
 
 impl Storage {
     /// Creates the writers of files in which only the chunk at the journal's start is in use.
-    pub fn new(manifest: &Manifest, spare_slot_fraction: f64) -> Self {
+    pub fn new(manifest: &Manifest, config: &StoreConfig) -> Self {
         Self {
             io: IoQueue::default(),
-            images: ImageWriter::new(SlotAllocator::new(spare_slot_fraction)),
+            images: ImageWriter::new(
+                SlotAllocator::new(config.spare_slot_fraction),
+                config.compresses_images,
+            ),
             runs: RunWriter::new(manifest.segment_bytes),
             journal: Journal::new(manifest.journal_start, manifest.segment_bytes),
         }
@@ -101,7 +107,8 @@ impl Storage {
         fn take_last<T>(items: &mut Vec<T>, max_count: usize) -> impl Iterator<Item = T> {
             items.drain(items.len().saturating_sub(max_count)..)
         }
-        take_last(&mut space.slots, max_count).for_each(|slot| self.images.slots.free_slot(slot));
+        take_last(&mut space.images, max_count)
+            .for_each(|address| self.images.slots.free_image(address));
         take_last(&mut space.run_offsets, max_count)
             .for_each(|offset| self.runs.remove_reference(offset));
         take_last(&mut space.journal_segments, max_count)

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use crate::location::{ImageAddress, MAX_SLOT_COUNT};
+
 const EXTENT_SLOTS: u32 = u64::BITS;
 
 /// Small files may have this many free slots, so that their writes are long runs too.
@@ -33,6 +35,8 @@ pub(crate) enum ImageLifetime {
 pub(crate) struct SlotAllocator {
     /// One bit for each slot, set if the slot is free.
     extents: Vec<u64>,
+    /// How many compressed images each slot has besides its first. Missing elements are 0.
+    share_counts: Vec<u8>,
     /// Extents whose free slots came to form long runs. The sweep may have used some of them since.
     preferred_extents: Vec<u32>,
     /// One for each [`ImageLifetime`].
@@ -48,6 +52,7 @@ impl SlotAllocator {
     pub fn new(spare_fraction: f64) -> Self {
         Self {
             extents: vec![u64::MAX],
+            share_counts: Vec::new(),
             preferred_extents: Vec::new(),
             current_extents: [0; 2],
             sweep_extent: 0,
@@ -103,6 +108,47 @@ impl SlotAllocator {
         was_free
     }
 
+    /// Marks the image's slots as used during recovery. Returns `false` if a raw image's was in use.
+    #[inline]
+    pub fn claim_image(&mut self, address: ImageAddress) -> bool {
+        if !address.is_compressed() {
+            return self.claim_slot(address.get_slots().start);
+        }
+        for slot in address.get_slots() {
+            if !self.claim_slot(slot) {
+                self.share_slot(slot);
+            }
+        }
+        true
+    }
+
+    /// Counts one more compressed image in a used `slot`.
+    pub fn share_slot(&mut self, slot: u32) {
+        self.share_counts.resize(self.share_counts.len().max(slot as usize + 1), 0);
+        self.share_counts[slot as usize] += 1;
+    }
+
+    /// Returns how many images keep `slot` in use.
+    pub fn count_images(&self, slot: u32) -> usize {
+        let share_count = self.share_counts.get(slot as usize).copied().unwrap_or(0);
+        usize::from(!self.is_free(slot)) + usize::from(share_count)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.share_counts.len()
+    }
+
+    /// Frees the image's slots that no other image shares.
+    #[inline]
+    pub fn free_image(&mut self, address: ImageAddress) {
+        for slot in address.get_slots() {
+            match self.share_counts.get_mut(slot as usize) {
+                Some(count @ 1..) => *count -= 1,
+                _ => self.free_slot(slot),
+            }
+        }
+    }
+
     pub fn free_slot(&mut self, slot: u32) {
         let (extent, bit) = self.locate_slot(slot);
         assert_eq!(*extent & bit, 0, "image slot {slot} is freed twice");
@@ -151,7 +197,10 @@ impl SlotAllocator {
 
     fn add_extent(&mut self) -> usize {
         self.extents.push(u64::MAX);
-        assert!(self.get_slot_count() < 1 << 32, "a worker's image file is limited to 32 TiB");
+        assert!(
+            self.get_slot_count() <= MAX_SLOT_COUNT,
+            "a worker's image file is limited to 16 TiB"
+        );
         self.free_count += u64::from(EXTENT_SLOTS);
         self.extents.len() - 1
     }

@@ -1,6 +1,7 @@
 //! Tests of the page store on a simulated disk.
 
 mod bounds;
+mod compression;
 mod damage;
 mod harness;
 mod listing;

@@ -235,6 +235,7 @@ impl RandomRun {
         match harness.random.u32(..2000) {
             choice @ (0 | 150..153) if choice == 0 || phase.has_frequent_restarts => {
                 let loses_power = harness.random.bool();
+                harness.config.compresses_images ^= true;
                 harness.restart(loses_power);
                 self.missing_intervals.clear();
                 for shard in list_all_shards() {
