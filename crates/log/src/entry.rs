@@ -10,6 +10,7 @@
 //!
 //! A command is a `u64` writer id, a `u64` sequence number, a `u32` length and that many bytes.
 //! With the writer id 0 they are a [`ControlCommand`] in postcard encoding, otherwise a batch.
+//! An empty batch only uses up the sequence number of a conditional append.
 //! An entry has the same bytes on every replica.
 
 use std::collections::VecDeque;
@@ -130,6 +131,12 @@ pub(crate) enum Command<'a> {
     Control(&'a [u8]),
 }
 
+impl<'a> Command<'a> {
+    fn into_batch(self) -> Option<Batch<'a>> {
+        if let Self::Batch(batch) = self { Some(batch) } else { None }
+    }
+}
+
 /// An entry whose checksum and commands are valid. Cloning shares its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -205,12 +212,14 @@ impl Entry {
         4 + self.content.len()
     }
 
-    /// Iterates over the entry's batches in log order.
+    /// Iterates over the entry's batches that have records, in log order.
     pub fn iterate_batches(&self) -> impl Iterator<Item = Batch<'_>> {
-        self.iterate_commands().filter_map(|command| match command {
-            Command::Batch(batch) => Some(batch),
-            Command::Control(_) => None,
-        })
+        self.iterate_appends().filter(|batch| !batch.records.is_empty())
+    }
+
+    /// Like [`Self::iterate_batches`], with the empty batches of refused appends.
+    pub fn iterate_appends(&self) -> impl Iterator<Item = Batch<'_>> {
+        self.iterate_commands().filter_map(Command::into_batch)
     }
 
     /// Iterates over the disk proofs that the entry records, each with the entry's index.
@@ -225,14 +234,19 @@ impl Entry {
     }
 
     pub(crate) fn iterate_commands(&self) -> impl Iterator<Item = Command<'_>> {
-        let mut commands = &self.content[ENTRY_HEADER_BYTES - 4..];
-        let mut position = self.start;
-        std::iter::from_fn(move || {
-            (!commands.is_empty()).then(|| {
-                decode_command(&mut commands, &mut position).expect("an Entry's commands are valid")
-            })
-        })
+        iterate_commands(&self.content[ENTRY_HEADER_BYTES - 4..], self.start)
     }
+}
+
+fn iterate_commands(
+    mut commands: &[u8],
+    mut position: Position,
+) -> impl Iterator<Item = Command<'_>> {
+    std::iter::from_fn(move || {
+        (!commands.is_empty()).then(|| {
+            decode_command(&mut commands, &mut position).expect("an Entry's commands are valid")
+        })
+    })
 }
 
 fn decode_command<'a>(
@@ -296,6 +310,12 @@ impl EntryBuilder {
         if self.buffer.is_empty() {
             self.buffer.put_bytes(0, ENTRY_HEADER_BYTES);
         }
+    }
+
+    /// Iterates over the batches so far.
+    pub fn iterate_batches(&self) -> impl Iterator<Item = Batch<'_>> {
+        let commands = self.buffer.get(ENTRY_HEADER_BYTES..).unwrap_or_default();
+        iterate_commands(commands, self.start).filter_map(Command::into_batch)
     }
 
     pub fn push_batch(&mut self, batch: &Batch<'_>) {

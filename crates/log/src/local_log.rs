@@ -154,6 +154,11 @@ impl LocalLog {
         Some(entries.cloned().collect())
     }
 
+    /// Iterates over the entries in memory that end after `position`, committed or not.
+    pub(crate) fn iterate_entries_after(&self, position: Position) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.entries.partition_point(|entry| entry.end.position <= position)..)
+    }
+
     pub(crate) fn get_durable_index(&self) -> u64 {
         self.durable_index
     }

@@ -201,12 +201,21 @@ impl LogState {
         Ok(None)
     }
 
+    /// Returns whether `append` is conditional, and an earlier copy has entered the log without records.
+    pub(crate) fn was_refused(&self, append: &Append) -> bool {
+        append.condition.is_some()
+            && (self.check_sequence(append.writer, append.sequence))
+                .is_ok_and(|original| original.is_some_and(|range| range.start == range.end))
+    }
+
     /// Like [`Self::check_sequence`], but a duplicate must also have the original's batch.
     pub(crate) fn check_append(&self, append: &Append) -> Result<Option<Appended>, ServiceError> {
         let &Append { writer, sequence, ref batch, .. } = append;
         let Some(original) = self.check_sequence(writer, sequence)? else { return Ok(None) };
         let checksum = self.find_batch_checksum(writer, sequence);
-        if original.end.bytes_since(original.start) != batch.len() as u64
+        // The log does not record whether an empty batch has passed its condition.
+        if batch.is_empty()
+            || original.end.bytes_since(original.start) != batch.len() as u64
             || checksum.is_some_and(|checksum| checksum != compute_checksum(batch))
         {
             return Err(ServiceError::invalid(format!(
@@ -309,7 +318,10 @@ impl LogState {
             session.recent_results.pop_front();
         }
         session.recent_results.push_back(Appended { start: batch.start, end: batch.get_end() });
-        self.json.annotations.metadata.take_if(|record| record.writer != batch.writer);
+        self.json
+            .annotations
+            .metadata
+            .take_if(|record| record.writer != batch.writer && !batch.records.is_empty());
         let checksums = self.json.annotations.batch_checksums.entry(batch.writer).or_default();
         checksums.push_checksum(batch.sequence, compute_checksum(batch.records));
     }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use surgepage_format::{PageId, Position};
 
+use crate::condition::Conflict;
 use crate::control::change_version::ChangeVersion;
 use crate::{LeaseId, ReplicaId};
 
@@ -67,6 +68,9 @@ pub enum ServiceError {
     /// A conditional append was not saved.
     #[error("the append expected to start at {expected_start}, but the log ends at {log_end}")]
     PositionMismatch { expected_start: Position, log_end: Position },
+    /// A batch was not saved, because its condition on pages has failed.
+    #[error("conflict, the batch was not saved: {0}")]
+    Conflict(Conflict),
     /// Stored data failed its checksum, or redo failed. Another copy may still have the page.
     #[error("corrupt: {reason}")]
     Corrupt {

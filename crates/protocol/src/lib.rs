@@ -5,6 +5,8 @@
 
 pub mod backoff;
 pub mod byte_size;
+pub mod change_table;
+pub mod condition;
 pub mod control;
 pub mod disk_counters;
 pub mod duration;

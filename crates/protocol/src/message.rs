@@ -1,11 +1,13 @@
 //! The binary bodies of appends and page reads. Fields are encoded in order, little-endian.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use surgepage_format::{PageId, Position};
 
+use crate::condition::Condition;
 use crate::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
 use crate::{DecodeError, WriterId};
 
@@ -28,6 +30,10 @@ pub const MAX_PAGES_PER_REQUEST: usize = 256;
 /// The body of the page frame that answers [`FrameKind::CopyPages`] for a page whose redo failed.
 pub const REDO_FAILURE_BODY: &[u8] = &[1];
 
+/// The encoded `expected_start` that announces a [`Condition`] and then the real `expected_start`.
+/// A leader of release 0.2.0 answers it with a position mismatch.
+pub const CONDITION_MARKER: Position = Position(u64::MAX - 1);
+
 /// Asks the log leader to save a batch atomically.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Append {
@@ -37,7 +43,9 @@ pub struct Append {
     pub sequence: u64,
     /// Saves the batch only if the log ends here. `None` is encoded as `u64::MAX`.
     pub expected_start: Option<Position>,
-    /// Whole records in the cluster's format.
+    /// Saves the batch only if its pages are unchanged.
+    pub condition: Option<Arc<Condition>>,
+    /// Whole records in the cluster's format. Only a conditional batch may be empty.
     pub batch: Bytes,
 }
 
@@ -47,6 +55,10 @@ impl Append {
         encode_frame(output, FrameKind::Append, request_id, WHOLE_REQUEST, |body| {
             body.put_u64_le(self.writer.0);
             body.put_u64_le(self.sequence);
+            if let Some(condition) = &self.condition {
+                body.put_u64_le(CONDITION_MARKER.0);
+                condition.encode(body);
+            }
             body.put_u64_le(self.expected_start.unwrap_or(Position::MAX).0);
             body.put_slice(&self.batch);
         });
@@ -56,10 +68,22 @@ impl Append {
     pub fn decode(mut body: Bytes) -> Result<Self, DecodeError> {
         let writer = WriterId(body.try_get_u64_le()?);
         let sequence = body.try_get_u64_le()?;
-        let expected_start =
-            Some(Position(body.try_get_u64_le()?)).filter(|start| *start != Position::MAX);
-        check_batch_size(body.len())?;
-        Ok(Self { writer, sequence, expected_start, batch: body })
+        let (mut start, mut condition) = (Position(body.try_get_u64_le()?), None);
+        if start == CONDITION_MARKER {
+            condition = Some(Arc::new(Condition::decode(&mut body)?));
+            start = Position(body.try_get_u64_le()?);
+        }
+        if condition.is_none() || !body.is_empty() {
+            check_batch_size(body.len())?;
+        }
+        let expected_start = Some(start).filter(|start| *start != Position::MAX);
+        Ok(Self { writer, sequence, expected_start, condition, batch: body })
+    }
+
+    /// Returns the memory of its batch and its condition.
+    pub fn get_byte_count(&self) -> usize {
+        let page_count = self.condition.as_ref().map_or(0, |condition| condition.get_page_count());
+        self.batch.len() + page_count * (PageId::ENCODED_BYTES + size_of::<PageId>())
     }
 }
 

@@ -57,6 +57,14 @@ pub enum PlantedBug {
     ForgetLostReplies,
     /// An archive's object counts wherever its epoch wrote the log, whichever term did.
     IgnoreOriginTerm,
+    /// A new leader checks conditions only against the batches of its own term.
+    ForgetChangesOfEarlierTerms,
+    /// A truncation does not count as a change of the pages that it removes.
+    IgnoreTruncationAsChange,
+    /// A retry of a refused conditional append is checked again, and may be saved.
+    ForgetConflicts,
+    /// A cache keeps a page that has changed while its read was in flight.
+    IgnoreChangesDuringFill,
 }
 
 #[cfg(debug_assertions)]

@@ -81,7 +81,7 @@ proptest! {
         expected_start in proptest::option::of((0..u64::MAX).prop_map(Position)),
         batch in vec(any::<u8>(), 1..100).prop_map(Bytes::from),
     ) {
-        let append = Append { writer: WriterId(ids.0), sequence: ids.1, expected_start, batch };
+        let append = Append { writer: WriterId(ids.0), sequence: ids.1, expected_start, condition: None, batch };
         prop_assert_eq!(&Append::decode(extract_body(|output| append.encode(output, 1)))?, &append);
         let reply = Appended { start: Position(ids.0), end: Position(ids.1) };
         prop_assert_eq!(Appended::decode(&extract_body(|output| reply.encode(output, 1)))?, reply);

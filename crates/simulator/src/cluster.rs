@@ -78,7 +78,7 @@ impl Cluster {
                 .map(|index| ReplicaMachine::new(index, &mut world))
                 .collect(),
             writers: (0..WRITER_COUNT)
-                .map(|index| SimulatedWriter::new(index, &mut world))
+                .map(|index| SimulatedWriter::new(index, seed, &mut world))
                 .collect(),
             lease_holder: LeaseHolder::new(&mut world),
             pages: PageModel::new(world.config.start_position),
@@ -115,7 +115,7 @@ impl Cluster {
         self.run_until("every node has caught up", Self::is_settled);
         self.fail_one_server();
         self.check_stored_pages();
-        self.writers.iter().for_each(|writer| writer.check_final_log(&self.log));
+        self.writers.iter().for_each(|writer| writer.check_final_log(&mut self.world, &self.log));
         for index in 0..self.replicas.len() {
             check_stored_log(&mut self.replicas, index, &self.log, &mut self.world);
         }

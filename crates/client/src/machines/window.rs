@@ -4,19 +4,24 @@
 //! again from its oldest batch. So a connection never has two appends with one sequence number in
 //! flight, and the sequence number serves as the request id.
 //!
+//! A conflict is no such error. It uses up its sequence number as a saved batch does.
+//!
 //! A sequence number goes to a different batch only if every append that carried it was refused, or
 //! must be. Otherwise a delayed copy of the old batch could be saved in place of the new one.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use surgepage_format::Position;
+use surgepage_protocol::condition::Condition;
 use surgepage_protocol::message::{
-    Append, Appended, MAX_APPENDS_IN_FLIGHT, MAX_EXEMPT_BATCH_BYTES, MAX_EXEMPT_PREFIX_BYTES,
+    Append, Appended, CONDITION_MARKER, MAX_APPENDS_IN_FLIGHT, MAX_EXEMPT_BATCH_BYTES,
+    MAX_EXEMPT_PREFIX_BYTES,
 };
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::{DecodeError, ServiceError, WriterId};
+use surgepage_protocol::{DecodeError, ProtocolVersion, ServiceError, WriterId};
 use surgepage_transport::TransportError;
 
 use crate::ClientError;
@@ -29,6 +34,8 @@ pub struct Submission<Sink> {
     pub batch: Bytes,
     /// It is saved only if the log ends here.
     pub expected_start: Option<Position>,
+    /// It is saved only if this holds.
+    pub condition: Option<Arc<Condition>>,
     /// The highest [`Outcome::refusal_count`] that its submitter had seen.
     pub observed_refusal_count: u64,
     /// Takes its outcome.
@@ -53,6 +60,11 @@ struct Entry<Sink> {
     submission: Submission<Sink>,
     /// The reply to the entry's last transmission.
     reply: Option<Result<Appended, ServiceError>>,
+}
+
+/// Returns whether `reply` shows that the log has used its sequence number.
+fn is_decided(reply: &Result<Appended, ServiceError>) -> bool {
+    matches!(reply, Ok(_) | Err(ServiceError::Conflict(_)))
 }
 
 /// The batches of one writer session that have no outcome yet.
@@ -141,6 +153,7 @@ impl<Sink: OutcomeSink> Window<Sink> {
             writer: self.writer,
             sequence: self.first_sequence + self.sent_count as u64,
             expected_start: submission.expected_start,
+            condition: submission.condition.clone(),
             batch: submission.batch.clone(),
         };
         self.sent_count += 1;
@@ -162,14 +175,18 @@ impl<Sink: OutcomeSink> Window<Sink> {
             })
     }
 
-    /// Records a reply, and reports the saved batches at the start of the window. After an error,
+    /// Records a reply, and reports the decided batches at the start of the window. After an error,
     /// the connection cannot serve the writer.
     pub fn handle_reply(
         &mut self,
         sequence: u64,
-        reply: Result<Appended, ServiceError>,
+        mut reply: Result<Appended, ServiceError>,
     ) -> Result<(), TransportError> {
         match reply {
+            Err(ServiceError::PositionMismatch { expected_start: CONDITION_MARKER, .. }) => {
+                let (leader, version) = ("a conditional append's leader", ProtocolVersion::V0_2);
+                reply = version.check_node(leader, ProtocolVersion::V0_3).and(reply);
+            }
             Err(error @ (ServiceError::NotLeader { .. } | ServiceError::Unavailable { .. })) => {
                 return Err(error.into());
             }
@@ -189,15 +206,16 @@ impl<Sink: OutcomeSink> Window<Sink> {
             .into());
         }
         self.unanswered_count -= 1;
-        self.has_error_reply |= reply.is_err();
-        if reply.is_ok() {
+        self.has_error_reply |= !is_decided(&reply);
+        if is_decided(&reply) {
             // A rewind forgets this reply if an earlier append gets an error.
             self.last_ambiguous_sequence = self.last_ambiguous_sequence.max(sequence);
         }
         self.entries[index].reply = Some(reply);
-        while let Some(&Entry { reply: Some(Ok(appended)), .. }) = self.entries.front() {
-            let entry = self.entries.pop_front().expect("the window has a first entry");
-            self.report_outcome(entry.submission, Ok(appended));
+        while let Some(Entry { submission, reply: Some(reply) }) =
+            self.entries.pop_front_if(|entry| entry.reply.as_ref().is_some_and(is_decided))
+        {
+            self.report_outcome(submission, reply.map_err(ClientError::from));
             self.first_sequence += 1;
             self.sent_count -= 1;
             self.send_limit = MAX_APPENDS_IN_FLIGHT.min(self.send_limit + 1);

@@ -11,9 +11,12 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, FutureExt, Shared};
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
+use surgepage_protocol::condition::{Condition, check_page_count};
 use surgepage_protocol::control::log::OpenedWriter;
-use surgepage_protocol::message::{Appended, MAX_APPENDS_IN_FLIGHT, check_batch_size};
+use surgepage_protocol::message::{
+    Appended, CONDITION_MARKER, MAX_APPENDS_IN_FLIGHT, check_batch_size,
+};
 use surgepage_protocol::{ServiceError, WriterId};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
@@ -26,6 +29,19 @@ use crate::{Client, ClientError};
 /// A batch takes one slot of the window for each started unit of this size.
 const WINDOW_SLOT_BYTES: usize = 1 << 20;
 
+/// The condition of [`Writer::append_if`]: no page that the batch writes or that `read_pages` names
+/// has changed after `unchanged_since`. Together the lists have at most 50,000 pages.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AppendCondition {
+    /// The position at which the pages were read.
+    pub unchanged_since: Position,
+    /// The pages that the batch depends on, but may not write.
+    pub read_pages: Vec<PageId>,
+    /// The written pages whose operations commute. They are not checked, unless they are in
+    /// `read_pages`, but count as changed for other batches.
+    pub unchecked_pages: Vec<PageId>,
+}
+
 /// A session that saves batches exactly once, in the order of submission.
 ///
 /// Up to 64 batches or 64 MiB are in flight. A background task retries each one with its original
@@ -33,7 +49,8 @@ const WINDOW_SLOT_BYTES: usize = 1 << 20;
 /// bound a wait, put a timeout around `&mut` [`PendingAppend`]; awaiting it later gives the outcome.
 ///
 /// When a batch is refused for good, every batch that was submitted before the caller saw that
-/// error fails with [`ClientError::Aborted`]. So no batch overtakes a refused one unnoticed.
+/// error fails with [`ClientError::Aborted`]. So no batch overtakes a refused one unnoticed. A
+/// [`ServiceError::Conflict`] is the exception: it refuses only its own batch.
 pub struct Writer {
     client: Client,
     opened: OpenedWriter,
@@ -134,6 +151,16 @@ impl Writer {
         self.submit(batch, None).await?.await
     }
 
+    /// Like [`Self::append`], but fails with [`ServiceError::Conflict`] unless `condition` holds.
+    /// An empty `batch` only checks it.
+    pub async fn append_if(
+        &self,
+        batch: impl Into<Bytes>,
+        condition: AppendCondition,
+    ) -> Result<Appended, ClientError> {
+        self.submit_if(batch, None, Some(condition)).await?.await
+    }
+
     /// Waits for room in the window, queues `batch`, and returns the future of its outcome. If the
     /// call is cancelled or fails, the batch is not queued.
     ///
@@ -144,14 +171,42 @@ impl Writer {
         batch: impl Into<Bytes>,
         expected_start: Option<Position>,
     ) -> Result<PendingAppend, ClientError> {
-        let (batch, start_time) = (batch.into(), Instant::now());
-        check_batch_size(batch.len()).map_err(ServiceError::from)?;
-        if expected_start == Some(Position::MAX) {
-            return Err(ServiceError::invalid("expected_start must be below 2^64 - 1").into());
+        self.submit_batch(batch.into(), expected_start, None).await
+    }
+
+    /// Like [`Self::submit`], with the `condition` of [`Self::append_if`].
+    pub async fn submit_if(
+        &self,
+        batch: impl Into<Bytes>,
+        expected_start: Option<Position>,
+        condition: Option<AppendCondition>,
+    ) -> Result<PendingAppend, ClientError> {
+        let condition = condition.map(|condition| Condition {
+            read_pages: condition.read_pages,
+            unchecked_pages: condition.unchecked_pages,
+            ..Condition::new(self.opened.epoch, condition.unchanged_since)
+        });
+        self.submit_batch(batch.into(), expected_start, condition).await
+    }
+
+    pub(crate) async fn submit_batch(
+        &self,
+        batch: Bytes,
+        expected_start: Option<Position>,
+        condition: Option<Condition>,
+    ) -> Result<PendingAppend, ClientError> {
+        let start_time = Instant::now();
+        if condition.is_none() || !batch.is_empty() {
+            check_batch_size(batch.len()).map_err(ServiceError::from)?;
+        }
+        check_page_count(condition.as_ref().map_or(0, Condition::get_page_count))
+            .map_err(ServiceError::from)?;
+        if expected_start >= Some(CONDITION_MARKER) {
+            return Err(ServiceError::invalid("expected_start must be below 2^64 - 2").into());
         }
         // A refusal that the caller sees during the wait must still abort this batch.
         let observed_refusal_count = self.state.observed_refusal_count.load(Relaxed);
-        let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES) as u32;
+        let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES).max(1) as u32;
         let window_slots = self.window_slots.clone().acquire_many_owned(slot_count).await;
         let channels = self.channels.lock().expect("the lock is never poisoned");
         let (Ok(_window_slots), Some(channels)) = (window_slots, &*channels) else {
@@ -164,6 +219,7 @@ impl Writer {
         let _ = channels.submissions.send(Submission {
             batch,
             expected_start,
+            condition: condition.map(Arc::new),
             observed_refusal_count,
             sink: OutcomeSender { sender, batch_index, start_time, state, _window_slots },
         });

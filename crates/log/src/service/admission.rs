@@ -16,8 +16,10 @@ use surgepage_format::{
 };
 use surgepage_protocol::control::log::DeclareLogTail;
 use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
-use surgepage_protocol::{ServiceError, WriterId};
+use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::{ProtocolVersion, ServiceError, WriterId};
 
+use super::conflicts::{ConflictChecker, ProposedLog};
 use super::oversized_batches::{INDEX_SHORTAGE_TIMEOUT, OversizedBatches};
 use super::proposer::Proposer;
 use super::sessions::is_persistent_writer;
@@ -25,7 +27,7 @@ use super::writer_shares::{APPEND_OVERHEAD_BYTES, WriterShares};
 use crate::annotations::Annotation;
 use crate::consensus::Consensus;
 use crate::entry::{Batch, ControlCommand};
-use crate::{Reply, RequestToken, Response};
+use crate::{Limits, Reply, RequestToken, Response};
 
 /// The bound on appends that wait for replication to catch up.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
@@ -40,6 +42,7 @@ pub(super) struct AppendAdmission {
     pub limiter: WriteLimiter<(RequestToken, Append)>,
     pub shares: WriterShares,
     pub oversized_batches: OversizedBatches,
+    pub conflicts: ConflictChecker,
     /// The appends that are queued in `limiter`.
     delayed_appends: BTreeSet<(WriterId, RequestToken)>,
     /// The appends that wait for room in the replication window.
@@ -53,14 +56,15 @@ impl AppendAdmission {
     pub fn new(
         format: Arc<dyn RecordFormat>,
         empty_log_end: Option<Position>,
-        window_bytes: usize,
+        limits: Limits,
         limiter: WriteLimiter<(RequestToken, Append)>,
         shares: WriterShares,
     ) -> Self {
         Self {
+            conflicts: ConflictChecker::new(format.clone(), limits.cache_bytes / 2),
             format,
             empty_log_end,
-            window_bytes,
+            window_bytes: limits.window_bytes,
             limiter,
             shares,
             oversized_batches: OversizedBatches::default(),
@@ -73,7 +77,7 @@ impl AppendAdmission {
 
     pub fn enqueue_append(&mut self, token: RequestToken, append: Append, proposer: &mut Proposer) {
         if self.backlog_bytes < MAX_BACKLOG_BYTES {
-            self.backlog_bytes += append.batch.len() + APPEND_OVERHEAD_BYTES;
+            self.backlog_bytes += append.get_byte_count() + APPEND_OVERHEAD_BYTES;
             self.backlog.push_back((token, append));
         } else if let Ok(Some(appended)) = proposer.state.check_append(&append) {
             proposer.reply_after_commit(token, Ok(Response::Appended(appended)));
@@ -106,7 +110,7 @@ impl AppendAdmission {
                         };
                         self.refusals.push((token, Err(error)));
                     } else {
-                        self.decide_append(now, token, &append, proposer);
+                        self.decide_append(consensus, token, &append, proposer);
                     }
                 }
                 Some(Admission::Refused((token, append), error)) => {
@@ -115,7 +119,7 @@ impl AppendAdmission {
                 }
                 None => {
                     if let Some((token, append)) = self.backlog.pop_front() {
-                        self.backlog_bytes -= append.batch.len() + APPEND_OVERHEAD_BYTES;
+                        self.backlog_bytes -= append.get_byte_count() + APPEND_OVERHEAD_BYTES;
                         self.route_append(token, append, proposer, consensus);
                     } else if !self.release_held_append(proposer, consensus) {
                         break;
@@ -167,7 +171,7 @@ impl AppendAdmission {
             && !self.is_oversized(self.measure_batch(&append, log_end))
         {
             proposer.group_commit.record_append(now, held.writer);
-            self.decide_append(now, token, &append, proposer);
+            self.decide_append(consensus, token, &append, proposer);
         } else {
             self.limit_append(token, append, proposer, consensus);
         }
@@ -217,12 +221,12 @@ impl AppendAdmission {
             Ok(Some(_)) | Err(_) => None,
         };
         if let Some(size) = delayed_size
-            && !self.admit_truncation(now, &append, proposer)
+            && !self.admit_truncation(consensus, &append, proposer)
         {
             self.delayed_appends.insert((writer, token));
             self.limiter.enqueue_append(now, writer, size, (token, append));
         } else {
-            self.decide_append(now, token, &append, proposer);
+            self.decide_append(consensus, token, &append, proposer);
         }
     }
 
@@ -278,7 +282,7 @@ impl AppendAdmission {
     /// writer's delayed appends have been decided.
     fn admit_truncation(
         &mut self,
-        now: Duration,
+        consensus: &Consensus,
         append: &Append,
         proposer: &mut Proposer,
     ) -> bool {
@@ -296,7 +300,7 @@ impl AppendAdmission {
         };
         let Some(charge_bytes) = self.check_index_budget(append, log_end) else { return false };
         let Some(earlier_appends) = self.limiter.try_admit_truncation(
-            now,
+            consensus.get_time(),
             log_end,
             append.writer,
             byte_count,
@@ -310,7 +314,7 @@ impl AppendAdmission {
         proposer.propose_control(ControlCommand::Annotate(annotation));
         for (token, earlier_append) in earlier_appends {
             self.delayed_appends.remove(&(append.writer, token));
-            self.decide_append(now, token, &earlier_append, proposer);
+            self.decide_append(consensus, token, &earlier_append, proposer);
         }
         true
     }
@@ -343,12 +347,12 @@ impl AppendAdmission {
 
     fn decide_append(
         &mut self,
-        now: Duration,
+        consensus: &Consensus,
         token: RequestToken,
         append: &Append,
         proposer: &mut Proposer,
     ) {
-        match self.propose_append(now, append, proposer) {
+        match self.propose_append(consensus, append, proposer) {
             Err(error @ ServiceError::OutOfSequence { .. }) => {
                 self.refusals.push((token, Err(error)))
             }
@@ -362,21 +366,51 @@ impl AppendAdmission {
         }
     }
 
+    /// Fails if `append` has a condition that does not hold. A conflict enters the log as an empty
+    /// batch, so no other copy of the append is ever saved.
+    fn check_condition(
+        &mut self,
+        consensus: &Consensus,
+        append: &Append,
+        batch: &Batch,
+        proposer: &mut Proposer,
+    ) -> Result<(), ServiceError> {
+        let Some(condition) = &append.condition else { return Ok(()) };
+        let cluster_version = proposer.state.get_cluster_version();
+        cluster_version.check_node("a conditional append's cluster", ProtocolVersion::V0_3)?;
+        let (now, was_refused) = (consensus.get_time(), proposer.state.was_refused(append));
+        let log = ProposedLog { sealed: &consensus.log, proposer };
+        let is_final = was_refused && !PlantedBug::ForgetConflicts.is_active();
+        let result = self.conflicts.find_conflict(now, log, batch, condition, is_final);
+        let Some(conflict) = result.map_err(ServiceError::invalid)? else { return Ok(()) };
+        if !was_refused {
+            proposer.propose_batch(&Batch { records: &[], ..*batch });
+        }
+        Err(ServiceError::Conflict(conflict))
+    }
+
     fn propose_append(
         &mut self,
-        now: Duration,
+        consensus: &Consensus,
         append: &Append,
         proposer: &mut Proposer,
     ) -> Result<Appended, ServiceError> {
         let &Append { writer, sequence, expected_start, .. } = append;
-        if let Some(original_result) = proposer.state.check_append(append)? {
-            return Ok(original_result);
-        }
-        let start = proposer.get_log_end();
-        if let Some(expected_start) = expected_start.filter(|expected| *expected != start) {
-            return Err(ServiceError::PositionMismatch { expected_start, log_end: start });
+        let (now, start) = (consensus.get_time(), proposer.get_log_end());
+        if !proposer.state.was_refused(append) {
+            if let Some(original_result) = proposer.state.check_append(append)? {
+                return Ok(original_result);
+            }
+            if let Some(expected_start) = expected_start.filter(|expected| *expected != start) {
+                return Err(ServiceError::PositionMismatch { expected_start, log_end: start });
+            }
         }
         let batch = Batch { writer, sequence, start, records: &append.batch };
+        self.check_condition(consensus, append, &batch, proposer)?;
+        if batch.records.is_empty() {
+            proposer.propose_batch(&batch);
+            return Ok(Appended { start, end: start });
+        }
         if batch.get_end() > MAX_LOG_END {
             return Err(ServiceError::invalid(format!("the log cannot end past {MAX_LOG_END}")));
         }
@@ -390,6 +424,7 @@ impl AppendAdmission {
         growth.finish_batch(result.is_ok().then(|| batch.get_end()));
         let tail_state = result.map_err(ServiceError::invalid)?;
         proposer.propose_batch(&batch);
+        self.conflicts.record_batch(&batch, append.condition.is_some());
         self.oversized_batches.remove_batch(writer);
         if let Some(state) = tail_state {
             let annotation = Annotation::Tail(batch.get_end(), state);

@@ -5,6 +5,7 @@ mod change_versions;
 mod clients;
 mod cluster_version;
 mod commit_latency;
+mod conflicts;
 mod full_log;
 mod group_commit;
 mod lost_log;
@@ -172,13 +173,7 @@ impl LeaderService {
             config,
             replica_table: ReplicaTable::default(),
             proposer,
-            admission: AppendAdmission::new(
-                format,
-                empty_log_end,
-                limits.window_bytes,
-                limiter,
-                shares,
-            ),
+            admission: AppendAdmission::new(format, empty_log_end, limits, limiter, shares),
             change_versions: ChangeVersions::new(epoch, consensus.get_vote().term),
             clients: ClientReports::default(),
             sampled: SampledWarnings::default(),
@@ -356,6 +351,7 @@ impl LeaderService {
         limiter.handle_tick(now, log_end);
         self.admission.shares.handle_tick(now, &self.proposer.state);
         self.admission.oversized_batches.remove_expired_batches(now);
+        self.admission.conflicts.handle_tick(now);
         self.track_commit_progress(consensus);
         self.compare_follower_history(consensus);
         self.sample_warnings(now, consensus.log.get_commit().position);

@@ -56,6 +56,11 @@ impl Proposer {
         self.builder.get_byte_count()
     }
 
+    /// Iterates over the batches of the entry that is not sealed yet.
+    pub fn iterate_open_batches(&self) -> impl Iterator<Item = Batch<'_>> {
+        self.builder.iterate_batches()
+    }
+
     pub fn get_waiting_count(&self) -> usize {
         self.waiting_replies.len()
     }

@@ -2,6 +2,7 @@
 
 mod clients;
 mod cluster_version;
+mod conflicts;
 mod log_creation;
 mod lost_log;
 mod metadata;
@@ -79,7 +80,7 @@ fn create_append(reply: Reply) -> Append {
     };
     let mut batch = Vec::new();
     encode_record(&mut batch, PageId::new(1, 1), Operation::Truncate).unwrap();
-    Append { writer, sequence: 1, expected_start: None, batch: batch.into() }
+    Append { writer, sequence: 1, expected_start: None, condition: None, batch: batch.into() }
 }
 
 /// Returns a leader, and the first append of an open session.
@@ -120,7 +121,7 @@ fn retry_of_a_saved_append_gets_its_position_while_the_backlog_is_full() {
     let original_response = send_request(&mut replica, Request::Append(append.clone())).unwrap();
     let batch = Bytes::from(vec![0; MAX_BATCH_BYTES]);
     for sequence in 2..20 {
-        let large_append = Append { sequence, batch: batch.clone(), ..append };
+        let large_append = Append { sequence, batch: batch.clone(), ..append.clone() };
         replica.handle_request(RequestToken(sequence), Request::Append(large_append));
     }
     replica.handle_request(TOKEN, Request::Append(append));
@@ -311,7 +312,7 @@ fn resent_sequence_number_gets_a_true_reply() {
     let mut send_append = |sequence, batch: &Bytes| {
         send_request(
             &mut replica,
-            Request::Append(Append { sequence, batch: batch.clone(), ..append }),
+            Request::Append(Append { sequence, batch: batch.clone(), ..append.clone() }),
         )
     };
     let replies =

@@ -183,7 +183,7 @@ impl WriterShares {
         if self.holding_writers.insert(append.writer) {
             session.progress_time = now;
         }
-        let byte_count = append.batch.len() + APPEND_OVERHEAD_BYTES;
+        let byte_count = append.get_byte_count() + APPEND_OVERHEAD_BYTES;
         session.held_bytes += byte_count;
         self.held_bytes += byte_count;
         session.held_appends.push_back((token, append));
@@ -214,8 +214,8 @@ impl WriterShares {
         if session.held_appends.is_empty() {
             self.holding_writers.remove(&held.writer);
         }
-        session.held_bytes -= append.batch.len() + APPEND_OVERHEAD_BYTES;
-        self.held_bytes -= append.batch.len() + APPEND_OVERHEAD_BYTES;
+        session.held_bytes -= append.get_byte_count() + APPEND_OVERHEAD_BYTES;
+        self.held_bytes -= append.get_byte_count() + APPEND_OVERHEAD_BYTES;
         (token, append)
     }
 

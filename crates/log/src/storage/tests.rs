@@ -93,7 +93,8 @@ fn resend_after_upgrade(
     if is_trimmed {
         storage.trim_segments(Position(3)).unwrap();
     }
-    let append = Append { writer, sequence: 1, expected_start: None, batch: batch.into() };
+    let append =
+        Append { writer, sequence: 1, expected_start: None, condition: None, batch: batch.into() };
     open_storage(&disk).unwrap().1.state.check_append(&append)
 }
 

@@ -71,7 +71,7 @@ impl LogChecker {
             (term, index) = (self.created_entries[&(term, index)].1, index - 1);
         }
         self.committed_entries.truncate(index as usize);
-        let batches = self.iterate_batches_after(Position(0));
+        let batches = self.committed_entries.iter().flat_map(Entry::iterate_appends);
         self.last_sequences = batches.map(|batch| (batch.writer, batch.sequence)).collect();
         (self.epoch, self.lost_horizon) = (None, Some(self.horizon));
         self.horizon = self.horizon.min(self.get_commit().position);
@@ -138,7 +138,7 @@ impl LogChecker {
             assert_eq!(entry.end.term, term, "P1: committed entry {index} was replaced");
         }
         for entry in new_entries.into_iter().rev() {
-            for Batch { writer, sequence, .. } in entry.iterate_batches() {
+            for Batch { writer, sequence, .. } in entry.iterate_appends() {
                 let last_sequence = self.last_sequences.insert(writer, sequence).unwrap_or(0);
                 assert_eq!(
                     sequence,

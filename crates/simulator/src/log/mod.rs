@@ -2,6 +2,7 @@
 
 pub mod archive_objects;
 pub mod checker;
+mod conditions;
 pub mod disk;
 mod frames;
 pub mod health_probes;

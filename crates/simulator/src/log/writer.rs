@@ -16,6 +16,7 @@ use surgepage_protocol::control::log::{CloseWriter, OpenWriter, OpenedWriter};
 use surgepage_protocol::message::Appended;
 
 use super::checker::LogChecker;
+use super::conditions::Conditions;
 use super::follow_redirect;
 use crate::world::{Address, Event, World};
 
@@ -50,6 +51,7 @@ pub struct SimulatedWriter {
     /// It is set only if the network duplicates nothing, like TCP. The window relies on that to
     /// conclude from a refusal that an append is never saved.
     provokes_refusals: bool,
+    conditions: Conditions,
     outcomes: OutcomeQueue,
     unfinished_count: usize,
     observed_refusal_count: u64,
@@ -66,10 +68,11 @@ pub struct SimulatedWriter {
 }
 
 impl SimulatedWriter {
-    pub fn new(index: usize, world: &mut World) -> Self {
+    pub fn new(index: usize, seed: u64, world: &mut World) -> Self {
         world.schedule_event(Duration::ZERO, Event::Tick(Address::Writer(index)));
         Self {
             index,
+            conditions: Conditions::new(seed, index),
             provokes_refusals: world.network.anomaly_probability == 0.0,
             ..Self::default()
         }
@@ -93,7 +96,7 @@ impl SimulatedWriter {
             self.close_connection(world);
             self.check_outcomes(world, log);
         }
-        let Some((_, window)) = self.session.as_mut().filter(|_| !self.is_exclusive) else {
+        let Some((session, window)) = self.session.as_mut().filter(|_| !self.is_exclusive) else {
             let request = match &self.session {
                 _ if !self.requests.is_empty() => return,
                 Some((session, _)) => Request::CloseWriter(CloseWriter { writer: session.writer }),
@@ -109,6 +112,7 @@ impl SimulatedWriter {
             let is_conditional = self.provokes_refusals && world.draw_bool(0.02);
             window.push_submission(Submission {
                 sink: BatchSink(batch.clone(), self.outcomes.clone()),
+                condition: self.conditions.draw_condition(&batch, session.epoch, log),
                 batch,
                 expected_start: is_conditional.then(|| log.get_commit().position),
                 observed_refusal_count: self.observed_refusal_count,
@@ -151,7 +155,8 @@ impl SimulatedWriter {
 
     /// Checks that no failed batch is saved, and that no fenced session appended after one of this
     /// writer's exclusive sessions opened.
-    pub fn check_final_log(&self, log: &LogChecker) {
+    pub fn check_final_log(&self, world: &mut World, log: &LogChecker) {
+        self.conditions.check_final_log(world, log);
         for batch in log.iterate_batches_after(Position(0)) {
             assert!(
                 !self.failed_batches.contains(batch.records),
@@ -209,6 +214,10 @@ impl SimulatedWriter {
                 Err(ClientError::OutcomeUnknown { .. }) => {
                     world.count_occurrence("append with an unknown outcome");
                     continue;
+                }
+                Err(ClientError::Service(ServiceError::Conflict(conflict))) => {
+                    self.deadline = world.now + REQUEST_TIMEOUT;
+                    self.conditions.check_conflict(&batch, &conflict, world, log)
                 }
                 Err(ClientError::Service(ServiceError::Fenced { .. })) => is_fenced = true,
                 Err(

@@ -204,7 +204,13 @@ impl Site {
             Some((OpenedWriter { writer, .. }, sequence)) => {
                 *sequence += 1;
                 let (writer, sequence, batch) = (*writer, *sequence, encode_batch(number).into());
-                Request::Append(Append { writer, sequence, expected_start: None, batch })
+                Request::Append(Append {
+                    writer,
+                    sequence,
+                    expected_start: None,
+                    condition: None,
+                    batch,
+                })
             }
         };
         process.has_pending_request = true;

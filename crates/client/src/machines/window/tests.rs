@@ -30,6 +30,7 @@ impl Simulation {
         self.window.push_submission(Submission {
             batch: vec![self.outcomes.len() as u8].into(),
             expected_start: (self.random.u8(..8) == 0).then_some(expected_start),
+            condition: None,
             observed_refusal_count: self.window.refusal_count,
             sink,
         });
@@ -127,6 +128,7 @@ fn pushback_resends_the_batches_that_a_truncation_would_exempt() {
             window.push_submission(Submission {
                 batch: vec![0; byte_count].into(),
                 expected_start: None,
+                condition: None,
                 observed_refusal_count: 0,
                 sink: oneshot::channel().0,
             });

@@ -200,8 +200,13 @@ pub async fn append_uncommitted_batch(cluster: &LogCluster, records: &[u8]) -> R
         let [leader, followers @ ..] = cluster.find_roles::<3>().await;
         let connection = cluster.connect_to_replica(leader).await;
         followers.into_iter().for_each(|id| cluster.kill_replica(id));
-        let append =
-            Append { writer, sequence: 1, expected_start: None, batch: records.to_vec().into() };
+        let append = Append {
+            writer,
+            sequence: 1,
+            expected_start: None,
+            condition: None,
+            batch: records.to_vec().into(),
+        };
         connection.sender.send(|output| append.encode(output, 1));
         cluster.wait_for_status(leader, "steps down", |status| status.leader.is_none()).await;
         cluster.kill_all();

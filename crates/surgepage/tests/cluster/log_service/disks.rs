@@ -155,7 +155,13 @@ async fn full_disk_pushes_back_until_two_copies_allow_trimming() {
         cluster.assert_replica_holds(id, &batches[190..]).await;
     }
     let SavedBatch { start, end, records: batch } = oldest_batch;
-    let retry = Append { writer: idle_writer.get_id(), sequence: 1, expected_start: None, batch };
+    let retry = Append {
+        writer: idle_writer.get_id(),
+        sequence: 1,
+        expected_start: None,
+        condition: None,
+        batch,
+    };
     assert_eq!(send_append(&cluster, &retry).await, Ok(Appended { start, end }));
     let error = cluster.client.subscribe(start).read_batch().await.unwrap_err();
     assert!(matches!(error, ClientError::Service(ServiceError::TooOld { .. })), "{error}");

@@ -36,8 +36,13 @@ pub async fn send_append(cluster: &LogCluster, append: &Append) -> Result<Append
 async fn only_the_next_valid_append_of_an_unfenced_writer_is_saved() {
     let cluster = LogCluster::start().await;
     let writer = cluster.client.call_leader(&OpenWriter::default()).await.unwrap().writer;
-    let first =
-        Append { writer, sequence: 1, expected_start: None, batch: generate_batch(1).into() };
+    let first = Append {
+        writer,
+        sequence: 1,
+        expected_start: None,
+        condition: None,
+        batch: generate_batch(1).into(),
+    };
     let second = Append { sequence: 2, ..first.clone() };
     assert_eq!(
         send_append(&cluster, &second).await,

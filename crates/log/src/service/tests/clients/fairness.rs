@@ -54,7 +54,7 @@ impl Competition {
         let mut record = Vec::new();
         encode_record(&mut record, PageId::new(1, 1), Operation::Image(&[1; PAGE_SIZE])).unwrap();
         let (writer, batch) = (self.open_session(), record.repeat(page_count).into());
-        let append = Append { writer, sequence: 1, expected_start: None, batch };
+        let append = Append { writer, sequence: 1, expected_start: None, condition: None, batch };
         self.clients.push(Client {
             append,
             is_brief,

@@ -1,0 +1,54 @@
+# Conditional commits
+
+## Problem
+
+48 processes that made transfers on 10,000 pages ran at 6,970 a second with wrong balances, or at 230 a second with `expected_start`,
+which conflicts with every other append. The log has one order, so its leader can check pages instead, as FoundationDB's resolver does.
+
+## A refusal is a log entry
+
+A table with collisions, or a new leader without history, refuses batches that another leader would accept. A writer that lost its
+connection may have a delayed copy of the batch in some replica's socket, so "refused" would not be final, and a repeated transfer
+could be saved twice.
+
+| Option | Result |
+|---|---|
+| Refuse without using the sequence number, as `position_mismatch` does | A refusal after a lost reply must end the session with an unknown outcome. Each refusal also aborts the writer's later batches, so concurrent transactions would need a session each: 48 nodes x 256 exceeds the 4,096 sessions. |
+| Log the refusal as a JSON annotation | Final, but every replica parses it three times. |
+| **Log it as a batch without records** | Final for 20 bytes. It uses the sequence number, so deduplication answers every copy with a conflict, and later batches go on. |
+
+A batch without records that passes its condition is logged the same way. Its retry then gets a needless conflict, which is safe: it has
+no effect. Transactions use it to check reads.
+
+## The table of last changes
+
+| Option, at 2.7 million records a second | Needless refusals for each page, 2 ms after its read | For a batch of 500 pages |
+|---|---|---|
+| 32 MiB of maxima without tags | 0.13% (calculated) | 48% |
+| **32 MiB of 64-byte buckets, each with the four newest (hash, position) pairs** | Below 10^-9 (calculated) | Below 10^-6 |
+
+A page that is not in its bucket has changed no later than the bucket's oldest pair. A needless refusal thus takes four other pages in
+one of 524,288 buckets: 0.2% for each page after 100 ms of the burst, and 76% after a second.
+The client's cache uses the same table to guard its fills.
+
+The leader builds the table at the first condition of its term, from the entries in memory, and frees it after a minute without one. It
+refuses a position before those entries. So a log without conditions pays one branch for each batch.
+
+The last 256 truncations are kept exactly. A conditional batch that itself truncates needs every changed page of a file, which no hash
+table can list. A second key for each file would double the cost of every record, and refuse too much, so the leader scans the log in memory
+since the position instead.
+
+A refused batch must not reach `IndexGrowth`: it forgets its recent stripes after each invalid batch, and would count every page as new.
+So the check splits the batch by itself, before validation.
+
+## Reservations
+
+Backoff alone cannot prevent starvation: a transaction that takes 20 ms never commits on a page that others change every 2 ms, whatever it
+waits. So a refused batch can ask the leader to reserve its pages for the next attempt, unless an older transaction has reserved one. Younger
+conditional batches that write those pages are refused until the holder commits or its time ends. The oldest transaction therefore always
+commits. Reservations only cause refusals, so they need no replication. See [transactions](../client/transactions.md).
+
+## Encoding
+
+The condition follows a reserved `expected_start` in the ordinary append frame. A leader of 0.2.0 then answers `position_mismatch`, and a
+follower of 0.2.0 forwards it. With a new frame kind, both would close the connection, and the writer would retry forever.
