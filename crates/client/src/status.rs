@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
-use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
+use surgepage_protocol::control::log::{DiskTrust, GetReplicaStatus, ReplicaStatus};
 use surgepage_protocol::control::page_server::{GetServerStatus, ServerStatus};
 use surgepage_protocol::control::problem::{Impact, Problem, Warning};
 use surgepage_protocol::shard::ShardMap;
@@ -101,6 +101,27 @@ impl ClusterStatus {
         self.find_leader()?.leader_statistics.as_ref()?.seconds_behind.get(&server).copied()
     }
 
+    /// Names the remedy if the intact log disks are a bare majority, of which one is unproven.
+    fn describe_log_recovery(&self) -> Option<String> {
+        let (mut options, mut intact_count, mut has_unproven) = (String::new(), 0, false);
+        for NodeStatus { id, status, .. } in &self.log_replicas {
+            match status.as_ref().filter(|status| status.last_index > 0).map(|own| own.disk_trust) {
+                None | Some(DiskTrust::Stale) => options += &format!(" --lost-replica {id}"),
+                Some(trust) => {
+                    intact_count += 1;
+                    has_unproven |= trust == DiskTrust::Unproven;
+                }
+            }
+        }
+        let is_bare_majority = intact_count == self.log_replicas.len() / 2 + 1;
+        (has_unproven && is_bare_majority && !options.is_empty()).then(|| {
+            format!(
+                "; start the others on their own disks or, if those are lost, run `surgepage log \
+                 recover{options} --disks-not-rolled-back`"
+            )
+        })
+    }
+
     fn collect_problems(&self) -> Vec<ClusterProblem> {
         let replicas = self.log_replicas.iter().filter_map(|replica| {
             Some((NodeId::LogReplica(replica.id), replica.status.as_ref()?.problems.clone()))
@@ -112,10 +133,11 @@ impl ClusterStatus {
         if self.find_leader().is_none() {
             let statuses = self.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
             let cause = format!(
-                "the log has no reachable leader: {} of {} replicas answer, {} with a proven disk",
+                "the log has no reachable leader: {} of {} replicas answer, {} with a proven disk{}",
                 statuses.clone().count(),
                 self.log_replicas.len(),
-                statuses.filter(|status| !status.is_recovering).count()
+                statuses.filter(|status| !status.is_recovering).count(),
+                self.describe_log_recovery().unwrap_or_default()
             );
             let problem = Problem::new("no_leader", Impact::WritesStopped, cause);
             problems.push(ClusterProblem { node: None, problem });

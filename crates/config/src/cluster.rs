@@ -118,6 +118,9 @@ pub struct ClusterConfig {
     /// Where it keeps a copy of that record, in case `witness_directory` is on the data's mount.
     #[serde(skip)]
     pub witness_copy_directory: Option<PathBuf>,
+    /// Where it keeps its high-water mark, if not in `/dev/shm`.
+    #[serde(skip)]
+    pub mark_directory: Option<PathBuf>,
 }
 
 impl Default for ClusterConfig {
@@ -151,6 +154,7 @@ impl Default for ClusterConfig {
             is_node_process: false,
             witness_directory: None,
             witness_copy_directory: None,
+            mark_directory: None,
         }
     }
 }

@@ -63,7 +63,8 @@ struct OpenFile {
     allocated_end: AtomicU64,
 }
 
-pub(crate) fn is_memory_backed(file_system: &StatFs) -> bool {
+/// Returns whether the file system keeps its files in memory.
+pub fn is_memory_backed(file_system: &StatFs) -> bool {
     file_system.f_type as u64 == TMPFS_MAGIC
 }
 

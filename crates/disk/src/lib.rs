@@ -25,7 +25,7 @@ pub use affinity::{find_interrupt_cpu_index, pin_thread, unpin_thread};
 pub use backend::Engine;
 pub use descriptors::wait_for_descriptor;
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
-pub use file::{DiskFile, OpenFailure, Operation};
+pub use file::{DiskFile, OpenFailure, Operation, is_memory_backed};
 pub use prefault::Prefaulter;
 pub use queue::Disk;
 pub use read_ahead::ReadAhead;

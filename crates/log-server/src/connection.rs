@@ -19,10 +19,10 @@ use surgepage_protocol::control::leader_health::{
     ReportWriterPartition,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, ComputeLogChecksum, ConfirmAppend, CreateLog, DeclareLogTail,
-    FetchEntry, ForceTrust, GetLineage, GetLoggedShardMap, GetMinimumLeaseTag, GetReplicaStatus,
-    GetSavedPosition, GetShardMap, GetShardMapVersion, JoinRecovery, OfferShardMap, OpenWriter,
-    ReleaseLease, Subscribe, Unsubscribe, VerifyEntries,
+    AcquireLease, AttestDisks, CloseWriter, ComputeLogChecksum, ConfirmAppend, CreateLog,
+    DeclareLogTail, FetchEntry, ForceTrust, GetLineage, GetLoggedShardMap, GetMinimumLeaseTag,
+    GetReplicaStatus, GetSavedPosition, GetShardMap, GetShardMapVersion, JoinRecovery,
+    OfferShardMap, OpenWriter, ReleaseLease, Subscribe, Unsubscribe, VerifyEntries,
 };
 use surgepage_protocol::control::metadata::{
     GetMetadata, GetMetadataProgress, ReadMetadataObject, SetMetadata,
@@ -416,6 +416,10 @@ impl Session {
             }),
             OfferShardMap::METHOD => self.answer_call(request_id, call, |OfferShardMap { map }| {
                 handle.step_replica(|driver| driver.replica.offer_shard_map(map))
+            }),
+            AttestDisks::METHOD => self.answer_call(request_id, call, |request: AttestDisks| {
+                tracing::warn!(?request, "an operator states that these disks are current");
+                handle.step_replica(|driver| driver.replica.attest_disks(request))
             }),
             ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust { last_term }| {
                 handle.step_replica(|driver| {

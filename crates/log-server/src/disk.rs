@@ -1,9 +1,8 @@
-//! [`LogDisk`] on a real data directory, with direct I/O, and the high-water mark in shared memory.
+//! [`LogDisk`] on a real data directory, with direct I/O.
 
 use std::cell::RefCell;
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Read};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::io::{self, IoSlice};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,15 +12,13 @@ use surgepage_config::{ClusterConfig, MIN_LOG_SIZE};
 use surgepage_disk::{
     AlignedBuffer, DataDirectory, DirectoryError, DiskFile, Identity, OpenFailure, Operation,
 };
-use surgepage_format::compute_checksum;
-use surgepage_log::storage::{
-    BLOCK_BYTES, LogDisk, LogFile, MediaError, RECORD_BYTES, is_media_error,
-};
+use surgepage_log::storage::{BLOCK_BYTES, LogDisk, LogFile, MediaError, is_media_error};
 use surgepage_protocol::control::archive::MIRROR_DIRECTORY;
 use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::fault::get_disk_delay;
 
 use crate::LogServerError;
+use crate::mark_file::MarkFile;
 
 /// The version in `identity.toml`. Releases before 0.3.0 take an entry that they cannot decode for
 /// a torn write, and ignore `cluster_version`, so they must refuse the directory.
@@ -37,11 +34,6 @@ thread_local! {
     static WRITE_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
 }
 
-/// Returns the path of a replica's high-water mark, which a reboot removes.
-pub fn get_mark_path(config: &ClusterConfig, id: ReplicaId) -> PathBuf {
-    format!("/dev/shm/surgepage-{}-{id}.mark", config.cluster_id).into()
-}
-
 /// Returns the size of all copied objects in the replica's `directory`.
 pub(crate) fn measure_objects(directory: &Path) -> u64 {
     let listings =
@@ -53,9 +45,7 @@ pub(crate) fn measure_objects(directory: &Path) -> u64 {
 /// A log replica's locked data directory.
 pub(crate) struct FileDisk {
     pub directory: DataDirectory,
-    mark_file: Option<File>,
-    /// Follows the mark. A copy of `cluster.toml` with other directories has the same mark path.
-    directory_checksum: [u8; 4],
+    mark_file: Option<MarkFile>,
     max_log_bytes: u64,
     pub(crate) may_exceed_quota: AtomicBool,
     /// The file of the latest write, which stays open.
@@ -66,17 +56,11 @@ impl FileDisk {
     pub fn open(config: &ClusterConfig, id: ReplicaId) -> Result<Self, LogServerError> {
         let (path, identity) = describe_directory(config, id)?;
         let directory = DataDirectory::open(path, &identity)?;
-        let mark_path = get_mark_path(config, id);
-        let mark_file = open_mark_file(&mark_path).map_err(|error| {
-            io::Error::new(error.kind(), format!("{}: {error}", mark_path.display()))
-        })?;
+        let mark_file = MarkFile::open(config, id, path)?;
         let max_log_bytes = config.max_log_size.map_or(u64::MAX, |size| size.as_u64());
-        let directory_checksum =
-            compute_checksum(path.canonicalize()?.as_os_str().as_encoded_bytes()).to_le_bytes();
         Ok(Self {
             directory,
             mark_file: Some(mark_file),
-            directory_checksum,
             max_log_bytes,
             may_exceed_quota: false.into(),
             written_file: None.into(),
@@ -92,7 +76,6 @@ impl FileDisk {
         Ok(Self {
             directory,
             mark_file: None,
-            directory_checksum: [0; 4],
             max_log_bytes: 0,
             may_exceed_quota: false.into(),
             written_file: None.into(),
@@ -157,23 +140,6 @@ fn describe_directory(
             _ => DIRECTORY_VERSION,
         };
     Ok((path, Identity { format_version, cluster_id: config.cluster_id, node }))
-}
-
-/// Opens the mark. Its directory is writable by everybody, so the file must be this user's own.
-fn open_mark_file(path: &Path) -> io::Result<File> {
-    let file = File::options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600)
-        .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32)
-        .open(path)?;
-    let metadata = file.metadata()?;
-    if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.nlink() != 1 {
-        return Err(io::Error::other("the file belongs to another user, or has other links"));
-    }
-    Ok(file)
 }
 
 fn write_parts<'a>(
@@ -284,21 +250,11 @@ impl LogDisk for FileDisk {
     }
 
     fn read_mark(&self) -> io::Result<Vec<u8>> {
-        let mut mark = Vec::new();
-        if let Some(file) = &self.mark_file {
-            file.take(BLOCK_BYTES as u64).read_to_end(&mut mark)?;
-        }
-        // The first release wrote no checksum.
-        let checksum = mark.get(RECORD_BYTES..).unwrap_or_default();
-        if !checksum.is_empty() && checksum != self.directory_checksum {
-            mark.clear();
-        }
-        Ok(mark)
+        self.mark_file.as_ref().map_or(Ok(Vec::new()), MarkFile::read_mark)
     }
 
     fn write_mark(&self, mark: &[u8]) -> io::Result<()> {
-        let file = self.mark_file.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
-        write_parts(file, 0, [mark, &self.directory_checksum].into_iter())
+        self.mark_file.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?.write_mark(mark)
     }
 }
 

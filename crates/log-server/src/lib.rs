@@ -16,6 +16,7 @@ mod handle;
 mod import_record;
 mod legacy_location;
 mod maintenance;
+mod mark_file;
 mod offline;
 mod oversized_batches;
 mod peer;
@@ -47,8 +48,8 @@ use surgepage_transport::Listener;
 use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
 
-pub use disk::get_mark_path;
 pub use handle::LogHandle;
+pub use mark_file::get_mark_path;
 pub use offline::OfflineLog;
 pub use witness::get_witness_path;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::log::disk::Files;
 use crate::log::replica::ReplicaMachine;
 use crate::log::writer::WRITER_COUNT;
+use crate::operator::attestation::attest_surviving_disks;
 use crate::world::{Address, World};
 
 #[derive(Clone, Copy, Debug)]
@@ -116,6 +117,7 @@ impl FaultInjector {
         self.stale_replica
             .take_if(|index| get_replica(*index).is_some_and(|r| r.check_proven().is_ok()));
         self.stale_replica = self.moving_replica.or(self.stale_replica);
+        attest_surviving_disks(replicas, self.stale_replica.or(self.rotting_replica), world);
         if self.backups.len() == MAX_BACKUPS {
             self.backups.swap_remove(world.random.usize(..MAX_BACKUPS));
         }

@@ -7,6 +7,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = Cluster.run_seeds(0..400).unwrap_or_else(|violation| panic!("{violation}"));
     for name in [
         "catch-up from disk",
+        "disks attested",
         "exit on a disk error",
         "damaged log discarded",
         "fault: file loss",

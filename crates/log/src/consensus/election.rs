@@ -28,7 +28,8 @@ pub(super) struct Election {
     is_pre_vote: bool,
     /// Random, so that no reply to an earlier election or incarnation counts.
     id: u64,
-    voters: BTreeMap<ReplicaId, DiskTrust>,
+    /// Each voter's incarnation and trust.
+    voters: BTreeMap<ReplicaId, (u64, DiskTrust)>,
     /// The processes that were known before the requests left.
     incarnations: BTreeMap<ReplicaId, u64>,
     /// In a pre-vote, this term's election that has timed out. A slow disk's vote can still win it.
@@ -189,7 +190,7 @@ impl Consensus {
         }
         let is_known = election.incarnations.get(&voter) == Some(&incarnation);
         if is_known || election.is_pre_vote || trust == DiskTrust::Proven {
-            election.voters.insert(voter, trust);
+            election.voters.insert(voter, (incarnation, trust));
         }
         self.count_votes();
     }
@@ -197,20 +198,22 @@ impl Consensus {
     /// Moves on if a quorum has voted, and the candidate's own vote is durable.
     pub(super) fn count_votes(&mut self) {
         let Role::Candidate(election) = &self.role else { return };
-        let voters = election.voters.values().copied();
+        let voters = election.voters.values().map(|(_, trust)| *trust);
+        let counted_voters = (election.voters.iter())
+            .map(|(&id, &(incarnation, trust))| self.apply_attestation(id, incarnation, trust));
         if !self.log.is_vote_durable()
-            || !self.has_quorum(voters.clone())
-            || (self.is_log_empty() && !proves_log_is_empty(voters, self.peer_ids.len() + 1))
+            || !self.has_quorum(counted_voters)
+            || (self.is_log_empty()
+                && !proves_log_is_empty(voters.clone(), self.peer_ids.len() + 1))
         {
             return;
         }
         // Only a damaged disk is still stale after its vote, and a majority may have saved records.
-        let stale_count =
-            election.voters.values().filter(|trust| **trust == DiskTrust::Stale).count();
+        let stale_count = voters.clone().filter(|trust| *trust == DiskTrust::Stale).count();
         if !election.is_pre_vote && stale_count > self.peer_ids.len() / 2 {
             return;
         }
-        let voters = election.voters.values().copied();
+        let has_attested_voters = !self.has_quorum(voters.clone());
         let has_proven_voters = self.has_quorum(voters.filter(|trust| *trust == DiskTrust::Proven));
         if election.is_pre_vote {
             if has_proven_voters || self.is_log_empty() {
@@ -224,7 +227,8 @@ impl Consensus {
             let term = advance_term(self.vote.term, start + random % (end - start) + 1, history_id);
             return self.start_election_for_term(false, term);
         }
-        self.has_proven_voters = has_proven_voters;
+        (self.has_proven_voters, self.has_attested_voters) =
+            (has_proven_voters, has_attested_voters);
         self.become_leader()
     }
 }

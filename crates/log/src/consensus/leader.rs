@@ -52,7 +52,7 @@ impl Leader {
         excluded_peer: Option<ReplicaId>,
     ) -> impl Iterator<Item = DiskTrust> {
         let peers = self.peers.iter().filter(move |peer| Some(peer.id) != excluded_peer);
-        peers.filter(move |peer| peer.counts_for_index(index)).map(|peer| peer.trust)
+        peers.filter(move |peer| peer.counts_for_index(index)).map(|peer| peer.counted_trust)
     }
 }
 
@@ -74,8 +74,8 @@ impl Consensus {
             return;
         }
         let Role::Leader(leader) = &self.role else { return };
-        let live_peers = leader.iterate_live_peers(self.now).map(|peer| peer.trust);
-        if self.has_quorum(live_peers.chain([self.vote.trust])) {
+        let live_peers = leader.iterate_live_peers(self.now).map(|peer| peer.counted_trust);
+        if self.has_quorum(live_peers.chain([self.get_counted_trust()])) {
             let transfer_times = leader
                 .iterate_live_peers(self.now)
                 .map(|peer| peer.last_reply_time - peer.last_progress_time);
@@ -105,10 +105,13 @@ impl Consensus {
         let own_proof =
             select_proof(self.vote.trust, self.vote.proof, leader.first_index, self.incarnation);
         let peer_proofs = leader.peers.iter().filter_map(|peer| {
-            Some((
-                peer.id,
-                select_proof(peer.trust, peer.stated_proof, peer.proof_index, peer.incarnation?),
-            ))
+            let proof = match peer.incarnation {
+                Some(incarnation) => {
+                    select_proof(peer.trust, peer.stated_proof, peer.proof_index, incarnation)
+                }
+                None => self.find_lost_disk_proof(peer.id)?,
+            };
+            Some((peer.id, proof))
         });
         let proofs = peer_proofs.chain([(self.id, own_proof)]);
         let is_unrecorded = |(id, proof): &(ReplicaId, DiskProof)| {
@@ -192,6 +195,7 @@ impl Consensus {
         proof: DiskProof,
         body: &Body,
     ) {
+        let counted_trust = self.apply_attestation(sender, incarnation, trust);
         let Role::Leader(leader) = &mut self.role else { return };
         let leader_end = self.log.get_end();
         let peer = leader.find_peer(sender);
@@ -205,7 +209,7 @@ impl Consensus {
             peer.proof_index = leader_end.index + 1;
         }
         (peer.trust, peer.stated_proof, peer.last_reply_time) = (trust, proof, self.now);
-        peer.conflicting_commit = None;
+        (peer.counted_trust, peer.conflicting_commit) = (counted_trust, None);
         let previous_index = peer.durable_index;
         match *body {
             Body::Acknowledge { durable_index, has_space } if durable_index <= leader_end.index => {
@@ -254,7 +258,7 @@ impl Consensus {
         let quorum_indexes = indexes.filter(|index| {
             let holders = leader
                 .iterate_holders(*index, assumed_holder)
-                .chain((own_index >= *index).then_some(self.vote.trust))
+                .chain((own_index >= *index).then_some(self.get_counted_trust()))
                 .chain(assumed_holder.map(|_| DiskTrust::Proven));
             *index >= leader.first_index && self.has_quorum(holders)
         });

@@ -3,6 +3,7 @@
 //! No message leaves while a term or vote is not durable, and a follower acknowledges only durable
 //! entries. The leader sends entries while it writes them itself.
 
+mod attestation;
 mod election;
 mod follower;
 mod leader;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::control::log::{AttestDisks, DiskTrust};
 use surgepage_protocol::lineage::{advance_term, get_term_sequence};
 
 use self::election::Election;
@@ -92,6 +93,9 @@ pub(crate) struct Consensus {
     pub is_stopping: bool,
     /// Whether a majority of proven disks voted in the last election that this replica won.
     pub has_proven_voters: bool,
+    /// Whether that election needed `attestation`.
+    has_attested_voters: bool,
+    attestation: AttestDisks,
     pub log_creation: LogCreation,
     /// Whether this leader's log is known to lack saved records, which a follower may hold as entries
     /// that it does not know to be committed. The leader then replaces no record of a follower.
@@ -138,6 +142,8 @@ impl Consensus {
             has_space: true,
             is_stopping: false,
             has_proven_voters: false,
+            has_attested_voters: false,
+            attestation: AttestDisks::default(),
             log_creation: LogCreation::Allowed,
             has_lost_records: false,
             is_suspended: false,

@@ -29,6 +29,8 @@ pub(super) struct Peer {
     /// The process that sent the last reply. The other fields describe that process only.
     pub incarnation: Option<u64>,
     pub trust: DiskTrust,
+    /// See [`super::Consensus::apply_attestation`].
+    pub counted_trust: DiskTrust,
     /// The proof of its disk.
     pub stated_proof: DiskProof,
     /// The end of its committed log, if the leader's log lacks that entry.
@@ -52,6 +54,7 @@ impl Peer {
             id,
             incarnation: None,
             trust: DiskTrust::Stale,
+            counted_trust: DiskTrust::Stale,
             stated_proof: DiskProof::default(),
             conflicting_commit: None,
             proof_index: 0,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
-use surgepage_protocol::control::log::{DiskTrust, LeaderStatistics, ReplicaStatus};
+use surgepage_protocol::control::log::{AttestDisks, DiskTrust, LeaderStatistics, ReplicaStatus};
 use surgepage_protocol::control::problem::{Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin, get_term_sequence};
@@ -282,6 +282,18 @@ impl Replica {
         }
         self.consensus.join_recovery(highest_term);
         self.update_service();
+        Ok(())
+    }
+
+    /// Counts the unproven disks of the processes in `attestation` as current. It is refused unless
+    /// this process is one of them.
+    pub fn attest_disks(&mut self, attestation: AttestDisks) -> Result<(), ServiceError> {
+        let id = self.consensus.id;
+        if attestation.incarnations.get(&id) != Some(&self.consensus.incarnation) {
+            let reason = format!("log replica {id} has restarted since its disk was checked");
+            return Err(ServiceError::Fenced { reason });
+        }
+        self.consensus.attest_disks(attestation);
         Ok(())
     }
 

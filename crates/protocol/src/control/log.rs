@@ -282,6 +282,15 @@ pub struct ForceTrust {
 }
 define_method!(ForceTrust, "force_trust", Admin, ());
 
+/// States that the disks of some replicas hold everything that they have confirmed, although they
+/// have no high-water marks. The disks of all others are lost. The epoch continues.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AttestDisks {
+    /// The [`ReplicaStatus::incarnation`] of each such replica, the receiver included.
+    pub incarnations: BTreeMap<ReplicaId, u64>,
+}
+define_method!(AttestDisks, "attest_disks", Admin, ());
+
 /// What a replica knows about whether its disk holds everything that it has confirmed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -24,6 +24,11 @@ pub struct Arguments {
     /// default is that of the configuration file
     #[arg(long = "witness-dir", env = "SURGEPAGE_WITNESS_DIR", value_name = "DIR")]
     witness_directory: Option<PathBuf>,
+    /// A directory outside the data's file system for the high-water mark, which shows after a
+    /// restart that the disk is current. A container needs one that outlasts it. The default is
+    /// /dev/shm
+    #[arg(long = "mark-dir", env = "SURGEPAGE_MARK_DIR", value_name = "DIR")]
+    mark_directory: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -34,6 +39,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(directory) = arguments.witness_directory {
         config.witness_copy_directory = config.witness_directory.replace(directory);
     }
+    config.mark_directory = arguments.mark_directory;
     let format = create_record_format(&config)?;
     surgepage_monitoring::spawn_endpoint(&config, NodeId::LogReplica(id))?;
     Ok(surgepage_log_server::run_accepting_loss(config, id, format, arguments.accept_loss_before)?)

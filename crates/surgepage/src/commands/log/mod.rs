@@ -3,6 +3,7 @@
 mod create;
 mod dump;
 mod force_recover;
+mod recover;
 mod recovery_checks;
 mod replace_replica;
 mod replica_addresses;
@@ -22,6 +23,7 @@ enum Action {
     Create(create::Arguments),
     Dump(dump::Arguments),
     ReplaceReplica(replace_replica::Arguments),
+    Recover(recover::Arguments),
     ForceRecover(force_recover::Arguments),
 }
 
@@ -31,6 +33,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Action::Create(arguments) => create::run(arguments).await,
         Action::Dump(arguments) => dump::run(arguments).await,
         Action::ReplaceReplica(arguments) => replace_replica::run(arguments).await,
+        Action::Recover(arguments) => recover::run(arguments).await,
         Action::ForceRecover(arguments) => force_recover::run(arguments).await,
     }
 }

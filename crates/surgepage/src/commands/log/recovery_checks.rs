@@ -286,7 +286,7 @@ async fn query_page_server(
     }
 }
 
-async fn query_status_at(
+pub async fn query_status_at(
     client: &Client,
     server: ServerId,
     address: &str,
@@ -327,7 +327,7 @@ async fn find_old_process_conflicts(
 }
 
 /// Describes the records of a page server that the log with `lineage`, which ends at `log_end`, lacks.
-fn find_conflict(
+pub fn find_conflict(
     ServerStatus { id, workers, .. }: &ServerStatus,
     log_end: Position,
     lineage: &Lineage,

@@ -59,6 +59,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             json!({"position": 1, "epoch": epoch, "batch": {"writer": 1, "sequence": 1}})
         }
         "declare_log_tail" => json!({"writer": 1, "position": 0, "state": [0, 0, 0, 0]}),
+        "attest_disks" => json!({"incarnations": {"0": 1}}),
         "create_log" => json!({"incarnation": 1}),
         "join_recovery" => json!({"highest_term": 1}),
         // A valid move would take a replica out of the cluster.

@@ -16,6 +16,7 @@ mod lag_bound;
 mod lost_snapshots;
 mod membership;
 mod multiplexing;
+mod power_loss;
 mod problems;
 mod relays;
 mod requests;
