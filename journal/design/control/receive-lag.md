@@ -42,6 +42,5 @@ after, alternating on a busy VM. `pulse.toml` had no pushback in one run of the 
 | Index past the lag bound when no other copy can | It breaks P4. |
 
 The first guess did name a real gap. A copy that throttles writers has 12.5% headroom, but needed 19% to rejoin after a
-restart, and outside the set it could only lose more. It now needs 3%, as after a silence. A copy that comes back with
-less still stays outside for the rest of the overload
-(`copy_that_restarts_with_under_3_percent_of_headroom_rejoins_during_an_overload`, expected to fail).
+restart, and outside the set it could only lose more. It now needs 3%, as after a silence. A copy that came back with
+less stayed outside for the rest of the overload, until it could [slow writers](recovery-in-overload.md).

@@ -49,7 +49,7 @@ which stalled the load generator for 0.7 s. Replicas now send the whole map when
 
 ## The resulting policy
 
-Repair and moves do not take what a burst needs. A loading shard is outside its worker's apply lag until it has caught up.
+Repair and moves do not take what a burst needs, except for a repair [in an overload](recovery-in-overload.md). A loading shard is outside its worker's apply lag until it has caught up.
 
 | Condition | Effect |
 |---|---|

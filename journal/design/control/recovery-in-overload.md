@@ -1,0 +1,70 @@
+# Recovery in an overload
+
+## Problem
+
+In an overload the log grows as fast as a copy replays it. A copy outside the in-sync set slowed no writer, so one that had been down for 15 s stayed 20 MB
+behind and refused every read for as long as the overload lasted. The loss of the other copy then failed reads.
+
+Wiped servers had two more faults. They copied every shard that had a peer before they turned to the archive, and a burst slowed that copy to 2 MB/s.
+Shards without any copy came last: a third of the reads failed for 49 s, against 14 s without writers.
+
+## The floor
+
+If a copy lacks D seconds of replay and writers keep the fraction f of their rate, it needs D / (1 - f). The goal was 30 s after an outage of 15 s, with f at least 0.4.
+That takes 25 s at best, and leaves 5 s for the restart, for measuring the copy, and for its warm-up.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| How to get the copy back | Index past the lag bound | Breaks the bound. |
+| | Copy its pages from the peer | Costs the whole store, and every version within `history`. |
+| | Serve as soon as the lag is within the bound, with long chains | Not built. With 100 us records it would serve 9 s earlier, but with 6 s of redo pending. `ok-to-stop` would pass while the loss of the other copy still fails reads. |
+| | **Cap the write rate** | Chosen. |
+| The cap | A fixed fraction of the copy's rate | Rejected: a short outage would cost as much as a long one. If both copies share a CPU, the copy speeds up as writers slow down, and 0.45 of its rate takes 39 s. |
+| | **The copy's rate, less its gap over the rest of 15 s, but at least 41% of the members' rate** | Chosen. |
+| Who is healthy | Compare disks and CPUs, as for an exclusion | Rejected: slowed writers leave the other copy idle, so every recovering copy looks slow. For the same reason, a copy is not compared for 3 s after it has slowed writers. |
+| | **A copy that advances at 70% of the members' rate, and has memory and disk space** | Chosen. A slow copy then costs nothing. |
+| When | Whenever a copy is behind | Rejected: it would slow the rated load. |
+| | **Once appends have been delayed for three quarters of the last second or so, or after 30 minutes** | Chosen. A dead copy delays them for 250 ms. |
+
+A shard's last copy is different while it refuses reads: it leaves writers a fifth of its rate, whatever the load, and so needs 1.25 times its time without them.
+
+The leader tells workers of an overload. A repair then stops waiting for spare capacity, and copies at up to 100 MB/s while reads stay fast. Its cost reaches
+writers through the limits of its two ends. An empty store first asks all its peers at once, and loads the shards that none provides from the archive.
+
+## Measurements
+
+One writer offers records of 100 us as fast as it may, to servers of one core, in memory, on a 32-core VM at a load average of 35 to 50. One run each.
+
+| Outage of 15 s | Serves after | Writers, MB/s | While it catches up |
+|---|--:|--:|--:|
+| Before; 300 pages, both copies on one CPU | Never | 0.63 | 0.63 |
+| The same, now | 27 s | 0.63 | 0.25, and 0.28 on average |
+| 80,000 pages, a CPU each, with a floor of 42% | 30 s | 1.29 | 0.55, and 0.61 on average |
+
+A deadline of 20 s is out of reach in the first case: it would leave writers 25%.
+
+| Two of three servers are wiped | Every shard is readable after | Without writers |
+|---|--:|--:|
+| Before | 49 s | 14 s |
+| With the survey of peers | 25 s, and over 30 s | 13 s |
+| Also, any failed peer counts for an empty store | 7 s | 7 s |
+
+The bound of these runs is 2 MB, so writers stop during the load from the archive.
+
+Ten of 100 servers were wiped at once, in a burst of 3.5 MB/s with 2,500 reads a second, on 12 CPUs at a load average of 80. Each of the 4,096 shards had two copies again
+within 7.6 s, in one run. That cluster held only 150 MB of pages.
+
+## Wrong guesses
+
+- I took the received position for a smooth measure of progress. A copy indexed 2 MiB and then replayed for 3 s, so it seemed to stand still, and was found healthy
+  only after 22 s. A burst now also ends after 100 ms of redo.
+- That change removed the long chains that had stopped writers at a cluster's start. Both copies then stayed a whole bound behind without serving, which is why the last copy has its own rule.
+- The survey first looked for the refusal "has not loaded the shard". An empty peer says that it is catching up, or does not listen yet.
+
+## Not solved
+
+- An empty store does not index the log while it loads from the archive. As a shard's last copy, it stops writers once they have used up the lag bound.
+- A serving worker that takes over shards without a copy shares its core between their load and its writers.
+- `status` counts a wiped server's shards as unavailable until it has all of them, although it already answers for those that it has.

@@ -1,0 +1,34 @@
+# Recovery after a power loss that also kills a replica
+
+## Problem
+
+A reboot removes the high-water marks, and a quorum discounts one unproven disk. So after a power loss, one dead machine of three stopped reads and writes.
+The only remedy was `log force-recover`, which begins an epoch and so costs PostgreSQL its timeline and slots. `status` named no remedy.
+A container's restart also removes `/dev/shm`, and counted as a reboot.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Recover unaided if the archive and the page servers agree with both survivors | Rejected. The last acknowledged append reaches them later than its writer, so their agreement proves nothing about it. |
+| Make the survivors proven, as `force_trust` does, without a new epoch | Rejected. The mark would keep that trust, but not that it rests on a statement. A leader elected after a crash would then neither take a random term nor record late evidence of a loss. |
+| Begin the epoch, but keep the timeline | Rejected: every client fences on the epoch. |
+| **Each survivor counts the named processes as current, in memory** | Chosen. |
+
+The statement names incarnations. A process never changes its disk, so a delayed or repeated request is as true as the first, and a restart ends its effect.
+The disks stay unproven until an entry proves them. Everything else is therefore the path of any reboot: a term with 42 random bits, the annotation
+`unproven_term`, a wait of 1 s for reports, the [late evidence](late-evidence-of-loss.md), and the gate's check of the archive. No message between replicas changed.
+
+The leader also records a new proof for each lost replica. If that one was only cut off, it is stale until it has caught up.
+
+With a true statement this is plain Raft, so the command's checks only catch a false one. It refuses if a replica's committed log, a page server or the archive
+has a later record. A page server that is down does not block it, since it may have shared the dead machine; it is compared when it reports.
+
+The simulator gives a true statement whenever the running replicas need one, with half a chance at each fault, and drops one request in ten.
+
+## The mark of a container
+
+`--mark-dir` names a directory that outlasts the container. Such a directory may also outlast a reboot, with an outdated mark, since the mark is never synced.
+So the file ends with the kernel's boot id. A directory on the data's file system is refused, because a snapshot would roll back both together.
+
+A mark that is left behind in `/dev/shm` would make the disk look damaged once the option is removed again. The first start with the option therefore moves it.
