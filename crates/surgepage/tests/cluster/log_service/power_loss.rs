@@ -68,7 +68,7 @@ async fn two_rebooted_replicas_continue_their_epoch_on_the_command_that_status_n
     cluster.run_command(&RECOVER).expect_success();
 
     assert_eq!(cluster.client.call_leader(&GetSavedPosition {}).await.unwrap(), saved);
-    let page = cluster.client.get_page(PageId::new(1, 0), batch.end).await.unwrap();
+    let page = cluster.client.get_page(PageId::new(1, 0), batch.end).await.unwrap().unwrap();
     assert_eq!(&page[..5], b"saved");
     let later_batch = append_text(&cluster, b"later").await;
 
