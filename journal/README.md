@@ -14,6 +14,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Telling a lost log file from a trim](design/log/log-file-loss.md)
 - [Who may begin a log](design/log/log-creation.md)
 - [Late evidence of lost records stops the log](design/log/late-evidence-of-loss.md)
+- [Recovery after a power loss that also kills a replica](design/log/recovery-after-power-loss.md)
 - [A random id in each term](design/log/random-terms.md)
 - [Log throughput and fan-out](design/log/log-throughput.md)
 - [Fan-out to many workers](design/log/fan-out.md)
@@ -61,6 +62,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Slow and half-connected nodes](design/control/slow-nodes.md)
 - [Moving shards](design/control/placement.md)
 - [Repair on spare capacity](design/control/spare-capacity.md)
+- [Recovery in an overload](design/control/recovery-in-overload.md)
 
 ## The client
 
