@@ -25,6 +25,12 @@ const MIN_WORKER_BYTES: u64 = 32 << 20;
 const MIN_NETWORK_BYTES: u64 = 12 << 20;
 const MAX_NETWORK_BYTES: u64 = 256 << 20;
 
+/// A worker's resident receive buffers take this fraction of its share, up to the log that it
+/// receives in 200 ms at the rated load. A share too small for two buffers has none.
+const SHARE_PER_RECEIVE_POOL_BYTE: u64 = 32;
+const MIN_RECEIVE_POOL_BYTES: u64 = 2 << 20;
+const MAX_RECEIVE_POOL_BYTES: u64 = 8 << 20;
+
 /// The buffer of a worker's snapshot.
 const SNAPSHOT_BYTES: u64 = 5 << 20;
 
@@ -59,6 +65,8 @@ pub(crate) struct MemoryBudget {
     pub reply_bytes: usize,
     /// The buffers of stalled connections, beyond which some are closed.
     pub backlog_bytes: usize,
+    /// The resident buffers for a backlog of log.
+    pub receive_pool_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -75,12 +83,17 @@ impl MemoryBudget {
         }
         let worker_bytes = (limit_bytes - PROCESS_BYTES) / worker_count;
         let network_bytes = (worker_bytes / 6).clamp(MIN_NETWORK_BYTES, MAX_NETWORK_BYTES);
+        let receive_pool_bytes = match worker_bytes / SHARE_PER_RECEIVE_POOL_BYTE {
+            ..MIN_RECEIVE_POOL_BYTES => 0,
+            byte_count => byte_count.min(MAX_RECEIVE_POOL_BYTES),
+        };
         // A connection has two send buffers, each with up to twice the capacity that it uses, and a
         // started read holds an image and records in the store.
         Ok(Self {
             store_bytes: worker_bytes - network_bytes - SNAPSHOT_BYTES,
             reply_bytes: network_bytes as usize / 6,
             backlog_bytes: network_bytes as usize / 2,
+            receive_pool_bytes: receive_pool_bytes as usize,
         })
     }
 }

@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use bytes::{BufMut, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::buffer_pool::take_pooled_buffer;
 use crate::tls_input::TlsInput;
 use crate::tls_session::{MAX_RECORD_BYTES, RecordOpener};
 
@@ -73,11 +74,10 @@ impl ReceiveBuffer {
         let read_bytes = (2 * self.last_read_bytes).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         // Growing the buffer copies the incomplete frame, so a large one gets its space at once.
         let large_frame_length = frame_length.filter(|length| *length > MAX_READ_BYTES / 2);
-        if let Some(length) = large_frame_length {
-            self.bytes.reserve(length + MIN_READ_BYTES - self.bytes.len());
-        } else if !self.bytes.try_reclaim(read_bytes) {
-            self.bytes.reserve(read_bytes.max(MIN_ALLOCATION_BYTES));
-        }
+        self.reserve_space(match large_frame_length {
+            Some(length) => length + MIN_READ_BYTES - self.bytes.len(),
+            None => read_bytes,
+        });
         let max_bytes = match self.stays_small {
             true => SMALL_READ_BYTES,
             false => self.bytes.capacity() - self.bytes.len(),
@@ -97,6 +97,22 @@ impl ReceiveBuffer {
         result
     }
 
+    /// Makes room for `byte_count` more bytes. Only a large read takes a pooled buffer, because a
+    /// small one stays in the CPU cache.
+    fn reserve_space(&mut self, byte_count: usize) {
+        if self.bytes.try_reclaim(byte_count) {
+            return;
+        }
+        if byte_count > MIN_ALLOCATION_BYTES
+            && let Some(mut buffer) = take_pooled_buffer(self.bytes.len() + byte_count)
+        {
+            buffer.extend_from_slice(&self.bytes);
+            self.bytes = buffer;
+        } else {
+            self.bytes.reserve(byte_count.max(MIN_ALLOCATION_BYTES));
+        }
+    }
+
     /// Returns the bytes that were received and not consumed.
     pub fn get_buffered_bytes(&self) -> usize {
         self.bytes.len() + self.tls.as_ref().map_or(0, TlsInput::get_buffered_bytes)
@@ -114,5 +130,39 @@ impl ReceiveBuffer {
                 buffers.push(spare);
             })
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+    use crate::prefault_receive_buffers;
+
+    fn count_page_faults() -> u64 {
+        let statistics = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        // `minflt` is the eighth field after the thread's name.
+        statistics.rsplit_once(") ").unwrap().1.split(' ').nth(7).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn queued_backlog_is_received_into_resident_memory() {
+        const FRAME_BYTES: usize = 60 << 10;
+        let backlog = vec![7; 64 * FRAME_BYTES];
+        prefault_receive_buffers(8 << 20);
+        let (mut buffer, mut stream, mut frames) = (ReceiveBuffer::new(None), &backlog[..], vec![]);
+        buffer.set_max_body_bytes(usize::MAX);
+        let initial_count = count_page_faults();
+        while !stream.is_empty() {
+            let context = &mut Context::from_waker(Waker::noop());
+            assert!(buffer.poll_fill(&mut stream, Some(FRAME_BYTES), context).is_ready());
+            while buffer.bytes.len() >= FRAME_BYTES {
+                frames.push(buffer.bytes.split_to(FRAME_BYTES));
+            }
+        }
+        let fault_count = count_page_faults() - initial_count;
+        assert!(fault_count < 100, "{fault_count} page faults for a backlog of 960 pages");
+        assert!(frames.concat() == backlog);
     }
 }

@@ -82,6 +82,16 @@ async fn plaintext_frames_arrive_intact() {
     check_connections(None).await;
 }
 
+#[tokio::test]
+async fn frames_arrive_intact_in_pooled_buffers() {
+    surgepage_transport::prefault_receive_buffers(16 << 20);
+    let directory = tempfile::tempdir().unwrap();
+    let credential = ENDPOINT.get_node().to_label();
+    for tls in [None, Some(TlsConfig { directory: directory.path().into(), credential })] {
+        check_connections(tls).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tls_frames_arrive_intact() {
     let directory = tempfile::tempdir().unwrap();

@@ -43,9 +43,11 @@ async fn start_multiplexer(server: &Server) -> io::Result<&Multiplexer> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let multiplexer = Multiplexer::new(runtime.handle().clone());
         let builder = std::thread::Builder::new().name("log-receiver".into());
+        let pool_bytes = server.memory.receive_pool_bytes;
         builder.spawn(move || {
             // The thread has inherited the one CPU of a pinned worker.
             let _ = surgepage_disk::unpin_thread();
+            surgepage_transport::prefault_receive_buffers(pool_bytes);
             runtime.block_on(std::future::pending::<()>())
         })?;
         Ok(multiplexer)

@@ -51,6 +51,7 @@ fn run_worker(
             ServerError::Config(format!("cannot pin {} to CPU {cpu}: {error}", mailbox.id))
         })?;
     }
+    surgepage_transport::prefault_receive_buffers(server.memory.receive_pool_bytes);
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {
         let cell = Rc::new(WorkerCell::new(open_worker(&server, mailbox.id)?, mailbox.id, server));
