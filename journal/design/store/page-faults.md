@@ -71,7 +71,36 @@ The region limit followed pinned memory, which moves with every commit. A worker
 in two regions a second: 950 page faults, and huge pages turned into small ones. The limit now rises only past a
 margin of 3%.
 
+## Receive buffers while catching up
+
+After a stall, workers had turns of 11-14 ms with 600-1,400 faults. A worker that is behind queues the frames that it
+scans, and each frame keeps its receive buffer. The heap grew by several megabytes, was trimmed at 3 MiB, and grew
+again at the next stall.
+
+| Option | Result |
+|---|---|
+| Trim the heap at 16 MiB, and map only blocks over 8 MiB | 1,812 faults against 2,577, in one run. Growth still faults, and every thread's heap retains more. |
+| Pooled buffers for every read | Not built. Small reads would cycle through megabytes instead of 60 KiB of CPU cache. |
+| **A prefaulted pool of 1 MiB buffers, for reads over 60 KiB** | Chosen. An empty pool falls back to the heap. |
+
+The pool takes 1/32 of a worker's memory, at most 8 MiB, from its cache. A worker with under 64 MiB has none.
+
+month-end.toml at `--scale 0.04 --time-scale 0.012 --data-scale 0.001 --tls`, two one-core servers with pools of 4 MiB,
+in memory, on a busy Zen 5 VM. One server was stopped four times for 300 ms. Old and new ran side by side, and every
+answer was right. Faults of both servers in 9 s, by the faulting function:
+
+| | Before | After |
+|---|---|---|
+| `memset`, which prepares the buffer for decryption | 5,202, 5,052, 5,057 | 1,492, 378, 245 |
+| `memmove` | 27,962, 31,606, 33,675 | 23,535, 35,204, 36,910 |
+| Peak memory, MB | 349, 350, 348 | 352, 353, 352 |
+
+In the third pair, 3,111 of the `memset` faults were on pages that had faulted earlier, and none with the pool. Over 99%
+of the `memmove` faults were first touches, probably of the growing cache. The machine was too busy to compare latencies.
+
 ## What remains
+
+A backlog beyond the pool still comes from the heap, and so does each scan's 1 MiB filter (190-260 faults in a run).
 
 The first read on an old connection after a quiet second can wait for one fault, while the server is still growing.
 A server that restarts under load runs on small pages until its next restart.

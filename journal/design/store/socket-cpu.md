@@ -84,6 +84,44 @@ A poll loop without tasks was not built, because all of tokio is 1.1 us. Polling
 In most of these runs the image files outgrew the part that `bench` had written through, because the machine's tmpfs was small.
 `pwrite` then cost 18 to 30 us for each read instead of 5. The runs on polling and LTO avoid that with 1 s of history.
 
+## Copies, allocations and system calls
+
+The guess was that the distance between 25 us a read and the floor of 17 lay in copies of the page, and in allocations
+and system calls for each request. The counts refute it, so none of these paths was changed.
+
+month-end.toml with `log_rate` at 1 MB/s, `--scale 0.1 --tls`, two one-core servers, in memory, built without LTO. Half of
+the 25,000 reads a second missed the cache. The Zen 5 VM was oversubscribed, so the shares count and the sum does not.
+It includes polling. One run, 9 s of samples:
+
+| Part | us a read |
+|---|--:|
+| `send` | 11.0, of which 6.2 are the loopback's receive path |
+| `epoll_wait` | 4.8, of which 3.1 are context switches |
+| `recv`, `pread`, other kernel code | 2.1, 2.0, 1.4 |
+| tokio | 4.6 |
+| Worker, store, transport | 3.2, 3.0, 0.7 |
+| Clock | 2.7 |
+| AES-GCM, checksums | 2.1, 0.5 |
+| Copies in user space | 1.2 |
+| `malloc` | 0.3 |
+| Unclassified, mostly generic library code | 4.3 |
+
+- **Copies.** A page is copied once in user space, into the reply frame. The cipher reads it there and writes the buffer
+  that `send` takes. Copying 8 KiB takes 1.14-1.25 us from memory and 0.11 us within the CPU cache, so encrypting straight
+  from the page cache would move the miss and save 0.1 us. PostgreSQL pages need the copy for their checksum.
+- **Allocations.** No call site of `malloc` ran more than once in about eight reads.
+- **System calls.** 2.8 a read in a second run: 0.75 `send`, 0.69 `recv`, 0.81 `epoll_wait` and 0.55 `pread`.
+
+Not tried, with the most that each could gain here:
+
+| Design | At most |
+|---|---|
+| A turn that skips maintenance and timers until one is due, and reads the clock once | Part of the clock's and the worker's 5.9 us. Idle turns have some of that, which only becomes polling. |
+| The worker polls its client sockets itself, without a task or waker | tokio's share, which was 1.1-1.3 us on a quiet machine |
+| Prefetching a cached page while the previous reply is sent | 1 us for each hit in a batch |
+
+Profile a saturated worker on a quiet machine first: only there is polling absent from these rows.
+
 ## One core's read rate
 
 In the disk stage of `stages`, half of the server's core went to `send`, and almost half of that to one unlock, which we
