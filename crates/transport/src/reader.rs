@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 
 use surgepage_protocol::control::Role;
 use surgepage_protocol::control::node::PeerKind;
@@ -93,6 +94,13 @@ impl FrameReader {
             }
             let frame_length = Frame::peek_length(&self.buffer.bytes);
             let read = poll_fn(|context| {
+                // The last frame still shares the buffer, so making room now could allocate.
+                if self.buffer.is_idle()
+                    && self.stream.as_ref().poll_read_ready(context)?.is_pending()
+                {
+                    self.buffer.shrink_to_fit();
+                    return Poll::Pending;
+                }
                 let result = self.buffer.poll_fill(&mut self.stream, frame_length, context);
                 self.report_input(if result.is_pending() {
                     self.buffer.get_buffered_bytes()
@@ -122,7 +130,7 @@ impl FrameReader {
 
     /// Waits until [`Self::read_frame`] may have input, without receiving any.
     pub async fn wait_for_input(&mut self) -> io::Result<()> {
-        if self.buffer.get_buffered_bytes() > 0 {
+        if !self.buffer.is_idle() {
             return Ok(());
         }
         self.buffer.shrink_to_fit();

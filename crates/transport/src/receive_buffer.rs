@@ -118,6 +118,12 @@ impl ReceiveBuffer {
         self.bytes.len() + self.tls.as_ref().map_or(0, TlsInput::get_buffered_bytes)
     }
 
+    /// Returns whether only the socket can bring the next bytes, or the end of the stream.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.get_buffered_bytes() == 0 && self.tls.as_ref().is_none_or(TlsInput::is_open)
+    }
+
     /// Keeps a copy of the unread bytes, and leaves the allocation to other connections.
     pub fn shrink_to_fit(&mut self) {
         if std::mem::take(&mut self.has_full_allocation) {

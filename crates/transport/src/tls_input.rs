@@ -31,6 +31,10 @@ impl TlsInput {
         self.incomplete_record.len()
     }
 
+    pub fn is_open(&self) -> bool {
+        matches!(self.opener.is_open(), Ok(true))
+    }
+
     /// Appends decrypted bytes to `output` and returns their count, or 0 at the end of the stream.
     /// It appends at most `max_bytes`, or one record.
     pub fn poll_read(

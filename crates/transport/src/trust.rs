@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use surgepage_config::ClusterConfig;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::{CertificateError, Error};
@@ -25,6 +26,14 @@ const MAX_VERDICT_AGE: Duration = Duration::from_secs(2);
 /// With the timer of an idle connection, a renewal starts up to [`RELOAD_INTERVAL`] later than
 /// this, and so still before [`MAX_VERDICT_AGE`].
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
+
+/// The coarse clock is behind by at most one tick of the kernel.
+const MAX_COARSE_LAG_MILLIS: u64 = 10;
+
+fn read_clock_millis(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+}
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct PeerChain {
@@ -60,6 +69,8 @@ pub(crate) struct TrustTable {
     chains: Mutex<HashMap<PeerChain, Weak<ChainTrust>>>,
     /// The origin of all times in milliseconds.
     start_time: Instant,
+    /// The same on the kernel's monotonic clock.
+    start_clock_millis: u64,
     next_renewal_millis: AtomicU64,
     /// The thread of each verification.
     #[cfg(test)]
@@ -73,6 +84,7 @@ impl TrustTable {
             Arc::new(Self {
                 context,
                 chains: Mutex::default(),
+                start_clock_millis: read_clock_millis(ClockId::Monotonic),
                 start_time: Instant::now(),
                 next_renewal_millis: (RENEWAL_INTERVAL.as_millis() as u64).into(),
                 #[cfg(test)]
@@ -107,6 +119,13 @@ impl TrustTable {
 
     fn convert_to_millis(&self, time: Instant) -> u64 {
         (time - self.start_time).as_millis() as u64
+    }
+
+    /// Returns an upper bound on the time. Unlike the exact clock, it does not stall the CPU's pipeline.
+    #[inline]
+    fn read_coarse_millis(&self) -> u64 {
+        (read_clock_millis(ClockId::MonotonicCoarse) + MAX_COARSE_LAG_MILLIS)
+            .saturating_sub(self.start_clock_millis)
     }
 
     fn lock_chains(&self) -> MutexGuard<'_, HashMap<PeerChain, Weak<ChainTrust>>> {
@@ -153,7 +172,7 @@ impl ChainTrust {
     /// Fails if the chain has expired, or if the files of [`MAX_VERDICT_AGE`] ago refuse it.
     #[inline]
     pub fn check_trust(&self) -> Result<(), Error> {
-        let now_millis = self.table.convert_to_millis(Instant::now());
+        let now_millis = self.table.read_coarse_millis();
         if now_millis >= self.deadline_millis.load(Relaxed) {
             return self.renew_verdict(&self.table.context.get_snapshot(RELOAD_INTERVAL));
         }

@@ -86,7 +86,7 @@ async fn plaintext_frames_arrive_intact() {
 async fn frames_arrive_intact_in_pooled_buffers() {
     surgepage_transport::prefault_receive_buffers(16 << 20);
     let directory = tempfile::tempdir().unwrap();
-    let credential = ENDPOINT.get_node().to_label();
+    let credential = ENDPOINT.get_node().unwrap().to_label();
     for tls in [None, Some(TlsConfig { directory: directory.path().into(), credential })] {
         check_connections(tls).await;
     }

@@ -73,6 +73,8 @@ pub(super) fn rank_copies(copies: &mut [impl ShardCopy], page_id: PageId) {
     {
         copies.swap(0, rank);
     } else if let [first, second, ..] = &*copies
+        // Most reads end here, without a cache miss for the second copy.
+        && first.get_health().latency.may_divert_reads()
         && !first.get_health().is_suspect()
         && second.get_pressure() <= first_pressure
         && first.get_health().latency.try_divert_read(&second.get_health().latency)

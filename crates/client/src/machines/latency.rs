@@ -42,6 +42,11 @@ impl LatencyEstimate {
         Duration::from_micros(self.peak_micros.load(Relaxed).into())
     }
 
+    /// Returns whether [`Self::try_divert_read`] can succeed for any other copy.
+    pub fn may_divert_reads(&self) -> bool {
+        self.mean_micros.load(Relaxed) > MIN_DIFFERENCE_MICROS
+    }
+
     /// Returns whether the next read should go to the copy with the estimate `other` instead.
     pub fn try_divert_read(&self, other: &Self) -> bool {
         let (mean, other_mean) = (self.mean_micros.load(Relaxed), other.mean_micros.load(Relaxed));

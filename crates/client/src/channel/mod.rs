@@ -7,82 +7,29 @@
 //! A change of the endpoint's address is a failure, and so is silence while a new connection to
 //! that address gets an answer.
 
+mod connection;
+mod target;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use bytes::BytesMut;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use slab::Slab;
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::change_version::ChangeVersion;
-use surgepage_protocol::control::discovery::GetLogView;
-use surgepage_protocol::control::leader_health::ForwardToLeader;
-use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::frame::Frame;
-use surgepage_transport::{
-    Connection, Connector, Endpoint, FrameSender, TransportError, parse_reply,
-};
-use tokio::sync::watch;
+use surgepage_transport::{FrameSender, parse_reply};
 use tokio::task::AbortHandle;
-use tokio::time::sleep;
 
+use self::connection::run_connection;
+pub(crate) use self::target::Target;
 use crate::ClientError;
 
 /// A larger reply, such as a shard map, takes milliseconds to parse, which would stall reads.
 const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
-
-/// No other request has this id.
-const WATCH_LOAD_REQUEST_ID: u64 = u64::MAX;
-
-/// No other request has this id.
-const PING_REQUEST_ID: u64 = u64::MAX - 1;
-
-/// Silence is counted in checks, so that a pause of this process is no silence.
-const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// An endpoint and the means to connect to it.
-#[derive(Clone)]
-pub(crate) struct Target {
-    pub connector: Connector,
-    pub endpoint: Endpoint,
-    pub address: watch::Receiver<String>,
-    /// The leader to which the endpoint, a follower, forwards the connection.
-    pub forwards_to: Option<ReplicaId>,
-}
-
-impl Target {
-    pub fn get_address(&self) -> String {
-        self.address.borrow().clone()
-    }
-
-    /// Resolves the address again, and connects.
-    pub async fn connect(&self) -> Result<Connection, ClientError> {
-        let address = self.get_address();
-        let result = self.connector.connect(&address, self.endpoint).await;
-        let mut connection = result.map_err(|error| match error {
-            TransportError::Service(cause) if !cause.is_retryable() => {
-                ClientError::Handshake { endpoint: self.endpoint, address, cause }
-            }
-            error => self.convert_error(error),
-        })?;
-        if let Some(leader) = self.forwards_to {
-            // A refusal fails only this route.
-            let reply = connection.call(&ForwardToLeader { leader }).await;
-            reply.map_err(|error| self.convert_error(std::io::Error::other(error)))?;
-        }
-        Ok(connection)
-    }
-
-    pub fn convert_error(&self, error: impl Into<TransportError>) -> ClientError {
-        ClientError::from_transport(self.endpoint, &self.get_address(), error.into())
-    }
-}
 
 pub(crate) struct Channel {
     pub target: Target,
@@ -231,81 +178,6 @@ impl ChannelState {
         for (_, request) in &mut self.requests {
             request.error.get_or_insert_with(|| error.clone());
             request.wake();
-        }
-    }
-}
-
-async fn run_connection(channel: Weak<Channel>, target: Target) {
-    let mut address = target.address.clone();
-    address.mark_unchanged();
-    let create_error = |reason| Err(target.convert_error(std::io::Error::other(reason)));
-    // A set polls a future only after its own wake-up, so a reply costs the checks nothing.
-    let mut checks = FuturesUnordered::from_iter([async {
-        tokio::select! {
-            Ok(()) = address.changed() => create_error("the address has changed"),
-            () = wait_until_stale(&channel, &target) => create_error("it has become silent"),
-        }
-    }]);
-    let result = tokio::select! {
-        biased;
-        result = deliver_replies(&channel, &target) => result,
-        Some(result) = checks.next() => result,
-    };
-    if let Err(error) = result
-        && let Some(channel) = channel.upgrade()
-    {
-        tracing::debug!(%error, "connection ended");
-        channel.pressure.store(0, Relaxed);
-        channel.lock_state().fail_requests(error);
-    }
-}
-
-/// Returns once the channel's connection answers nothing, but a new one to `target` does. The
-/// connection to a paused endpoint stays, with its requests.
-async fn wait_until_stale(channel: &Weak<Channel>, target: &Target) {
-    let (mut frame_count, mut silent_check_count, mut has_replacement) = (0, 0, false);
-    loop {
-        sleep(SILENCE_CHECK_INTERVAL).await;
-        {
-            let Some(channel) = channel.upgrade() else { return };
-            let state = channel.lock_state();
-            let is_silent = std::mem::replace(&mut frame_count, state.frame_count) == frame_count
-                && (state.has_abandoned_request || !state.requests.is_empty());
-            let Some(sender) = state.sender.as_ref().filter(|_| is_silent) else {
-                (silent_check_count, has_replacement) = (0, false);
-                continue;
-            };
-            silent_check_count += 1;
-            if has_replacement {
-                return;
-            } else if silent_check_count == 1 {
-                // A request may wait for long, but this one is answered at once.
-                sender.send(|output| GetLogView {}.encode(output, PING_REQUEST_ID));
-                continue;
-            }
-        }
-        has_replacement = Box::pin(target.connect()).await.is_ok();
-    }
-}
-
-async fn deliver_replies(channel: &Weak<Channel>, target: &Target) -> Result<(), ClientError> {
-    let Connection { mut reader, sender, .. } = Box::pin(target.connect()).await?;
-    if let Some(channel) = channel.upgrade() {
-        let mut state = channel.lock_state();
-        sender.send(|output| output.unsplit(std::mem::take(&mut state.unsent_frames)));
-        if matches!(target.endpoint, Endpoint::Worker(_)) {
-            sender.send(|output| WatchLoad {}.encode(output, WATCH_LOAD_REQUEST_ID));
-        }
-        state.sender = Some(sender);
-    }
-    loop {
-        let frame = reader.read_frame().await.map_err(|error| target.convert_error(error))?;
-        let Some(channel) = channel.upgrade() else { return Ok(()) };
-        if frame.request_id == WATCH_LOAD_REQUEST_ID {
-            let load: WorkerLoad = parse_reply(&frame).unwrap_or_default();
-            channel.pressure.store(load.pressure, Relaxed);
-        } else {
-            channel.lock_state().deliver_reply(frame);
         }
     }
 }
