@@ -9,6 +9,7 @@ use surgepage_worker::{SnapshotPages, Worker};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::host::MachineHost;
+use super::receive_gate::ReceiveGate;
 use crate::server::Server;
 
 /// It exceeds the one connection that a turn accepts.
@@ -16,6 +17,10 @@ const CLOSES_PER_TURN: usize = 4;
 
 /// How many connections that are not established may receive requests in one turn.
 const NEW_RECEIVES_PER_TURN: usize = 16;
+
+/// Established connections receive while fewer than this many clients wait for a first turn. A read
+/// quantum serves about half as many.
+const MAX_WAITING_CLIENTS: usize = 32;
 
 /// No borrow lasts across an `await`.
 pub(super) struct WorkerCell {
@@ -26,8 +31,8 @@ pub(super) struct WorkerCell {
     pub backlog_limit: Arc<BacklogLimit>,
     /// Spreads the closing of many sockets over turns.
     pub closing_permits: Semaphore,
-    /// Keeps thousands of readable sockets from delaying those of established clients.
-    receive_permits: Semaphore,
+    /// For new and for established connections, so that thousands of the first delay none of the second.
+    receive_gates: [ReceiveGate; 2],
     /// Wakes the scheduler.
     pub has_input: Notify,
     /// Notified after each turn.
@@ -46,24 +51,24 @@ impl WorkerCell {
             worker: RefCell::new(worker),
             backlog_limit,
             closing_permits: Semaphore::new(CLOSES_PER_TURN),
-            receive_permits: Semaphore::new(NEW_RECEIVES_PER_TURN),
+            receive_gates: Default::default(),
             has_input,
             turn_finished,
             snapshot_reply,
         }
     }
 
-    /// Waits until a connection that is not established may receive.
-    pub async fn take_receive_permit(&self) {
-        self.receive_permits.acquire().await.expect("the semaphore stays open").forget();
-        self.has_input.notify_one();
+    pub fn get_receive_gate(&self, is_established: bool) -> &ReceiveGate {
+        &self.receive_gates[usize::from(is_established)]
     }
 
     /// Wakes the tasks that wait for the end of a turn.
     pub fn finish_turn(&self) {
         self.turn_finished.notify_waiters();
-        let permits = &self.receive_permits;
-        permits.add_permits(NEW_RECEIVES_PER_TURN.saturating_sub(permits.available_permits()));
+        self.get_receive_gate(false).reset_permits(NEW_RECEIVES_PER_TURN);
+        // Control requests must pass even while a stalled disk holds up every client's turn.
+        let room = MAX_WAITING_CLIENTS.saturating_sub(self.borrow_worker().count_waiting_clients());
+        self.get_receive_gate(true).reset_permits(room.max(1));
     }
 
     pub fn borrow_worker(&self) -> Ref<'_, Worker<MachineHost>> {

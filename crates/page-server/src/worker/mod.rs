@@ -10,6 +10,7 @@ mod log_sources;
 mod messages;
 mod outputs;
 mod polling;
+mod receive_gate;
 mod scheduler;
 mod thread;
 

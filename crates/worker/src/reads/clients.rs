@@ -63,6 +63,17 @@ pub(crate) struct ClientState {
     turn_waker: Option<Waker>,
 }
 
+impl ClientState {
+    /// Returns how many pages a turn may take if the store answers them at once. Their replies are
+    /// sent at its end and so need no window, unless the client may not be reading.
+    pub fn get_turn_pages(&self, window_room: usize) -> usize {
+        let is_reading = self.class == ClientClass::Established
+            && self.sink.get_queued_bytes() == 0
+            && self.sink.get_send_window() == usize::MAX;
+        if is_reading && window_room > 0 { PAGES_PER_TURN } else { window_room.min(PAGES_PER_TURN) }
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Load {
     active_count: usize,
@@ -143,6 +154,11 @@ impl ClientTable {
 
     pub fn get_client(&self, client: ClientId) -> Option<&ClientState> {
         self.clients.get(client)
+    }
+
+    /// Returns how many established clients wait for the turn that follows an empty queue.
+    pub fn count_waiting_clients(&self) -> usize {
+        self.turns.count_first_turns(ClientClass::Established)
     }
 
     pub fn get_client_mut(&mut self, client: ClientId) -> Option<&mut ClientState> {

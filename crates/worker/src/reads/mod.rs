@@ -285,8 +285,13 @@ impl ReadQueue {
         };
         let context =
             ReplyContext { shards: &state.assignment.shards, horizon: state.log.horizon, now };
-        for _ in 0..max_page_count.min(PAGES_PER_TURN) {
+        let connection = self.clients.get_client(client).expect("the client has the turn");
+        let max_started_count = connection.started_page_count + max_page_count;
+        for _ in 0..connection.get_turn_pages(max_page_count) {
             let connection = self.clients.get_client_mut(client).expect("the client has the turn");
+            if connection.started_page_count >= max_started_count {
+                break;
+            }
             let Some(request) = connection.requests.front_mut() else { break };
             connection.queued_page_count -= 1;
             let (page_id, item_index, kind) = match &mut request.target {

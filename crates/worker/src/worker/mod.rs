@@ -266,6 +266,11 @@ impl<H: Host> Worker<H> {
         self.reads.clients.has_short_queue(client)
     }
 
+    /// Returns how many established clients with a new request wait for their turn.
+    pub fn count_waiting_clients(&self) -> usize {
+        self.reads.clients.count_waiting_clients()
+    }
+
     /// Wakes `waker` once, when the queue of `client` has become shorter.
     pub fn wake_after_turn(&mut self, client: ClientId, waker: std::task::Waker) {
         self.reads.clients.wake_after_turn(client, waker);

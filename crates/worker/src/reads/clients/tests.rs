@@ -10,7 +10,7 @@ use surgepage_format::Position;
 use surgepage_protocol::message::GetPages;
 use surgepage_store::ReadKind;
 
-use super::turns::{ESTABLISHED_WEIGHT, MAX_CONSECUTIVE_FIRST_TURNS};
+use super::turns::{ESTABLISHED_WEIGHT, MAX_CONSECUTIVE_FIRST_PAGES};
 use super::*;
 
 const REPLY_BYTES: usize = 2 << 20;
@@ -121,6 +121,33 @@ fn new_clients_take_a_fixed_share_from_an_established_one() {
 }
 
 #[test]
+fn backlog_gets_a_turn_after_a_fixed_number_of_pages_of_first_turns() {
+    let mut turns = TurnQueue::default();
+    let table = &mut ClientTable::new(REPLY_BYTES);
+    let [batching_client, backlogged_client] =
+        [(); 2].map(|()| add_client(table, &Rc::default(), 0));
+    turns.push_backlog_turn(ClientClass::Established, backlogged_client);
+    let first_turns = std::iter::from_fn(|| {
+        turns.push_first_turn(ClientClass::Established, batching_client);
+        turns.pop_client([true; 2]).inspect(|_| turns.record_turn(ClientClass::Established, 8))
+    });
+    let turn_count = first_turns.take_while(|client| *client == batching_client).count();
+    assert_eq!(turn_count, MAX_CONSECUTIVE_FIRST_PAGES / 8);
+}
+
+#[test]
+fn only_a_client_that_reads_its_replies_takes_cached_pages_beyond_its_window() {
+    let (table, is_full) = (&mut ClientTable::new(REPLY_BYTES), Rc::<Cell<bool>>::default());
+    let client = add_client(table, &is_full, ESTABLISHING_PAGES);
+    let get_turn_pages = |table: &ClientTable, room| table.clients[client].get_turn_pages(room);
+    assert_eq!(get_turn_pages(table, MIN_WINDOW_PAGES), MIN_WINDOW_PAGES);
+    count_turns(table);
+    assert_eq!([0, MIN_WINDOW_PAGES].map(|room| get_turn_pages(table, room)), [0, PAGES_PER_TURN]);
+    is_full.set(true);
+    assert_eq!(get_turn_pages(table, MIN_WINDOW_PAGES), MIN_WINDOW_PAGES);
+}
+
+#[test]
 fn lone_reads_precede_backlogs_without_starving_them() {
     let table = &mut ClientTable::new(REPLY_BYTES);
     let backlogged_clients = [(); 1000].map(|()| {
@@ -128,7 +155,7 @@ fn lone_reads_precede_backlogs_without_starving_them() {
         assert!([run_turn(table), run_turn(table)].iter().any(|turn| turn.unwrap().0 == client));
         client
     });
-    let backlog_turns = (0..10 * (MAX_CONSECUTIVE_FIRST_TURNS + 1)).filter(|_| {
+    let backlog_turns = (0..10 * (MAX_CONSECUTIVE_FIRST_PAGES + 1)).filter(|_| {
         add_client(table, &Rc::default(), 1);
         backlogged_clients.contains(&run_turn(table).unwrap().0)
     });

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use super::ClientId;
 
-/// How many first turns may precede a turn of a client with a backlog.
-pub(super) const MAX_CONSECUTIVE_FIRST_TURNS: usize = 64;
+/// How many pages of first turns may precede a turn of a client with a backlog.
+pub(super) const MAX_CONSECUTIVE_FIRST_PAGES: usize = 64;
 
 /// While both classes wait, established clients get this many pages for each page of new ones.
 pub(super) const ESTABLISHED_WEIGHT: usize = 4;
@@ -24,20 +24,21 @@ pub(super) enum ClientClass {
 struct ClassTurns {
     first_turns: VecDeque<ClientId>,
     backlog_turns: VecDeque<ClientId>,
-    consecutive_first_turns: usize,
+    /// The pages since the last turn of a backlog. A turn counts as at least one.
+    consecutive_first_pages: usize,
 }
 
 impl ClassTurns {
     fn pop_client(&mut self, serves_backlogs: bool) -> Option<ClientId> {
         if serves_backlogs
             && (self.first_turns.is_empty()
-                || self.consecutive_first_turns >= MAX_CONSECUTIVE_FIRST_TURNS)
+                || self.consecutive_first_pages >= MAX_CONSECUTIVE_FIRST_PAGES)
             && let Some(client) = self.backlog_turns.pop_front()
         {
-            self.consecutive_first_turns = 0;
+            self.consecutive_first_pages = 0;
             return Some(client);
         }
-        self.first_turns.pop_front().inspect(|_| self.consecutive_first_turns += 1)
+        self.first_turns.pop_front().inspect(|_| self.consecutive_first_pages += 1)
     }
 }
 
@@ -68,10 +69,18 @@ impl TurnQueue {
     }
 
     pub fn record_turn(&mut self, class: ClientClass, page_count: usize) {
+        let first_pages = &mut self.classes[class as usize].consecutive_first_pages;
+        if *first_pages > 0 {
+            *first_pages += page_count.saturating_sub(1);
+        }
         self.established_credit = match class {
             ClientClass::Established => self.established_credit.saturating_sub(page_count),
             ClientClass::New => ESTABLISHED_WEIGHT * page_count.max(1),
         };
+    }
+
+    pub fn count_first_turns(&self, class: ClientClass) -> usize {
+        self.classes[class as usize].first_turns.len()
     }
 
     /// Lists the waiting clients, roughly in order.
