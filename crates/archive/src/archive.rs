@@ -1,5 +1,6 @@
 //! The handle of an archive, its identity, and small named objects.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +16,7 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
 use crate::backend::{Backend, MAX_SMALL_REQUESTS_IN_FLIGHT};
-use crate::envelope::{Envelope, FORMAT_VERSION, HEADER_BYTES};
+use crate::envelope::{Envelope, FORMAT_VERSION};
 use crate::lineage_filter::LineageCache;
 use crate::paths::IDENTITY_PATH;
 use crate::{ArchiveError, ReadCounters};
@@ -298,6 +299,19 @@ impl Archive {
         self.get_envelope(path).extract_body(self.backend.get(path, None).await?, path)
     }
 
+    /// Returns the non-empty range `bytes` of the object at `path`.
+    pub(crate) async fn read_exact_range(
+        &self,
+        path: &Path,
+        bytes: Range<u64>,
+    ) -> Result<Bytes, ArchiveError> {
+        let contents = self.backend.get(path, Some(bytes.clone())).await?;
+        if contents.len() as u64 != bytes.end - bytes.start {
+            return Err(ArchiveError::corrupt(path, "it is truncated"));
+        }
+        Ok(contents)
+    }
+
     pub(crate) async fn find_body(&self, path: &Path) -> Result<Option<Bytes>, ArchiveError> {
         match self.read_body(path).await {
             Err(ArchiveError::Missing { .. }) => {
@@ -324,8 +338,8 @@ impl Archive {
         body: &[u8],
         mode: PutMode,
     ) -> Result<(), ArchiveError> {
-        let mut bytes = [&[0; HEADER_BYTES], body].concat();
-        self.get_envelope(path).write_header(&mut bytes, path);
+        let mut bytes = Vec::new();
+        self.get_envelope(path).append_plain(&mut bytes, body, path);
         self.backend.put(path, bytes, mode).await.map(drop)
     }
 

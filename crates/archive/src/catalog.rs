@@ -146,8 +146,17 @@ impl Archive {
         Ok(())
     }
 
+    /// Returns whether the snapshot lacks no page. An import does not list those of a page server.
+    pub(crate) fn is_snapshot_verified(&self, name: SnapshotName, manifest: &Manifest) -> bool {
+        manifest.is_verified
+            || (self.identity.import_source.is_some() && name.end == self.identity.start_position)
+    }
+
     /// In an archive that replaced a lost one, a late manifest of the lost one holds no shard.
-    async fn find_manifest(&self, name: SnapshotName) -> Result<Option<Manifest>, ArchiveError> {
+    pub(crate) async fn find_manifest(
+        &self,
+        name: SnapshotName,
+    ) -> Result<Option<Manifest>, ArchiveError> {
         match self.find_json(&name.to_path()).await {
             Err(ArchiveError::ForeignObject { .. }) if self.identity.first_archived.is_some() => {
                 Ok(Some(Manifest::default()))
@@ -205,10 +214,7 @@ impl Archive {
                     }
                     Err(error) => return Err((name, error)),
                 };
-                // An import does not list the pages of a page server.
-                let is_verified = manifest.is_verified
-                    || (self.identity.import_source.is_some()
-                        && name.end == self.identity.start_position);
+                let is_verified = self.is_snapshot_verified(name, &manifest);
                 for (shard, blocks) in manifest.shards {
                     let snapshot = ShardSnapshot { name, blocks, is_verified };
                     if predicate(&snapshot) && missing_shards.remove(&shard) {
@@ -221,6 +227,9 @@ impl Archive {
 }
 
 /// Returns those of `shards` that are inside the shard range of `name`.
-fn filter_shards(shards: &BTreeSet<ShardId>, name: SnapshotName) -> impl Iterator<Item = ShardId> {
+pub(crate) fn filter_shards(
+    shards: &BTreeSet<ShardId>,
+    name: SnapshotName,
+) -> impl Iterator<Item = ShardId> {
     shards.range(name.first_shard..).copied().take_while(move |shard| *shard <= name.last_shard)
 }

@@ -4,23 +4,44 @@
 //! |---|---|
 //! | 0 | `SURGEARC` |
 //! | 8 | `u32` format version |
-//! | 12 | `u32` CRC-32C of the rest; in version 2, XOR the CRC-32C of the object's path |
+//! | 12 | `u32` CRC-32C of the rest; from version 2 on, XOR the CRC-32C of the object's path |
 //! | 16 | the archive's random id; in version 1 and in `identity`, the cluster id |
 //! | 32 | body |
 //!
-//! An archive keeps the version that created it, so nodes can be upgraded one at a time.
+//! In version 3 the body is compressed: its `u32` stored length, its `u32` original length, and a
+//! Zstandard frame. The checksum stays that of the original, so a replica can compute it from its
+//! own log. Any other object has the version that created its archive.
 
-use bytes::{Buf, Bytes};
+use std::cell::RefCell;
+
+use bytes::{Buf, BufMut, Bytes};
 use object_store::path::Path;
-use surgepage_format::compute_checksum;
+use surgepage_format::{compute_checksum, compute_pair_checksum};
 use uuid::Uuid;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::ArchiveError;
 
 const MAGIC: &[u8; 8] = b"SURGEARC";
 pub const FORMAT_VERSION: u32 = 2;
+const COMPRESSED_VERSION: u32 = 3;
 const CHECKSUM_END: usize = 16;
 pub const HEADER_BYTES: usize = 32;
+
+/// The header, and the two lengths of a compressed body.
+pub const COMPRESSED_HEADER_BYTES: usize = HEADER_BYTES + 8;
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// A body is stored compressed only if that saves one in this many bytes.
+const MIN_SAVING_DIVISOR: usize = 16;
+
+thread_local! {
+    /// A new context costs as much as a small block.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// The header fields that all objects of one archive share.
 #[derive(Clone, Copy)]
@@ -44,28 +65,89 @@ impl Envelope {
         object[..HEADER_BYTES].copy_from_slice(&header);
     }
 
+    /// Appends `body` with its header to `output`.
+    pub fn append_plain(self, output: &mut Vec<u8>, body: &[u8], path: &Path) {
+        output.put_slice(&self.build_header(path, compute_pair_checksum(self.id.as_bytes(), body)));
+        output.put_slice(body);
+    }
+
+    /// Like [`Self::append_plain`], but compresses `body` if that makes it smaller. Releases up to
+    /// 0.2.0 cannot read the result.
+    pub fn append_compressed(self, output: &mut Vec<u8>, body: &[u8], path: &Path) {
+        let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(body));
+        let frame = frame.expect("the buffer has the largest size of a frame");
+        let lengths = [frame.len(), body.len()].map(u32::try_from);
+        match lengths {
+            [Ok(stored), Ok(original)]
+                if frame.len() + 8 < body.len() - body.len() / MIN_SAVING_DIVISOR =>
+            {
+                let checksum = compute_pair_checksum(self.id.as_bytes(), body);
+                let envelope = Self { version: COMPRESSED_VERSION, ..self };
+                output.put_slice(&envelope.build_header(path, checksum));
+                output.put_u32_le(stored);
+                output.put_u32_le(original);
+                output.put_slice(&frame);
+            }
+            _ => self.append_plain(output, body, path),
+        }
+    }
+
+    /// Returns whether an object that starts with `prefix` and has `object_bytes` is complete, and
+    /// has a body of `body_bytes` that gives `checksum` together with the id.
+    pub fn matches_body(
+        self,
+        path: &Path,
+        (prefix, object_bytes): (&[u8], u64),
+        (checksum, body_bytes): (u32, u64),
+    ) -> bool {
+        let mut compressed =
+            Self { version: COMPRESSED_VERSION, ..self }.build_header(path, checksum);
+        compressed.put_u32_le(object_bytes.wrapping_sub(COMPRESSED_HEADER_BYTES as u64) as u32);
+        compressed.put_u32_le(body_bytes as u32);
+        prefix == compressed
+            || (prefix.starts_with(&self.build_header(path, checksum))
+                && object_bytes == HEADER_BYTES as u64 + body_bytes)
+    }
+
     /// Verifies `object`, which was read from `path`, and returns its body.
     pub fn extract_body(self, object: Bytes, path: &Path) -> Result<Bytes, ArchiveError> {
         let header = object.get(..HEADER_BYTES).and_then(|header| header.strip_prefix(MAGIC));
         let mut header =
             header.ok_or_else(|| ArchiveError::corrupt(path, "it has no valid header"))?;
         let version = header.get_u32_le();
-        if !(1..=FORMAT_VERSION).contains(&version) {
+        if !(1..=COMPRESSED_VERSION).contains(&version) {
             let reason = format!(
-                "its format version is {version}; this release reads 1 to {FORMAT_VERSION}"
+                "its format version is {version}; this release reads 1 to {COMPRESSED_VERSION}"
             );
             return Err(ArchiveError::corrupt(path, reason));
         }
         let checksum = header.get_u32_le() ^ compute_path_checksum(version, path);
-        if checksum != compute_checksum(&object[CHECKSUM_END..]) {
+        let mut body = object.slice(HEADER_BYTES..);
+        if version == COMPRESSED_VERSION {
+            body = decompress_body(&body)
+                .ok_or_else(|| ArchiveError::corrupt(path, "its compressed body is invalid"))?;
+        }
+        if checksum != compute_pair_checksum(&object[CHECKSUM_END..HEADER_BYTES], &body) {
             return Err(ArchiveError::corrupt(path, "its checksum does not match"));
         }
         let id = Uuid::from_u128(header.get_u128());
         if id != self.id {
             return Err(ArchiveError::ForeignObject { object: path.to_string(), id });
         }
-        Ok(object.slice(HEADER_BYTES..))
+        Ok(body)
     }
+}
+
+fn decompress_body(mut body: &[u8]) -> Option<Bytes> {
+    let (stored, original) = (body.try_get_u32_le().ok()?, body.try_get_u32_le().ok()?);
+    // The frame states its length too, so one damaged byte cannot cause a large allocation.
+    let frame_length = zstd::zstd_safe::get_frame_content_size(body).ok()??;
+    if (body.len(), frame_length) != (stored as usize, original.into()) {
+        return None;
+    }
+    let result = DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress(body, original as usize));
+    result.ok().map(Bytes::from)
 }
 
 fn compute_path_checksum(version: u32, path: &Path) -> u32 {

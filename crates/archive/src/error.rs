@@ -8,6 +8,8 @@ use surgepage_format::Position;
 use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
+use crate::RunName;
+
 /// The failure of an operation on the archive.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes its fields")]
@@ -58,6 +60,9 @@ pub enum ArchiveError {
     /// A snapshot cannot replace older data, because a part of it is missing or damaged.
     #[error("the snapshot {manifest} is damaged, so the older snapshots and log are kept: {cause}")]
     DamagedSnapshot { manifest: String, cause: Box<Self> },
+    /// A run of the index has a missing or damaged object. The segments hold the same log.
+    #[error("the index run {} is unusable: {cause}", run.to_path())]
+    UnusableRun { run: RunName, cause: Box<Self> },
     /// The position is past the archived log. It may be uploaded later.
     #[error("position {requested} is not archived: the archived log ends at {archived}")]
     NotYetArchived { requested: Position, archived: Position },
@@ -100,6 +105,11 @@ impl ArchiveError {
     /// Returns whether an object exists, but is not what this archive's nodes wrote.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::ForeignObject { .. })
+    }
+
+    /// Returns whether the store has not answered, so that the same request can succeed later.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Store(_) | Self::Timeout(_) | Self::File { .. })
     }
 
     pub(crate) fn corrupt(object: impl ToString, reason: impl ToString) -> Self {

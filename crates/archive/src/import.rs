@@ -6,8 +6,9 @@
 use std::io;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use surgepage_config::ClusterConfig;
-use surgepage_format::{PAGE_SIZE, Page, PageId};
+use surgepage_format::{FileId, PAGE_SIZE, Page, PageId};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
 use crate::paths::{MANIFEST_DIRECTORY, OWNER_DIRECTORY};
@@ -17,8 +18,9 @@ use crate::{
     StoredPage, TransferSummary,
 };
 
-/// Consecutive pages of one file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Consecutive pages of one file. A manifest has it as `[FILE, FIRST_BLOCK, PAGE_COUNT]`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "(FileId, u32, u32)", into = "(FileId, u32, u32)")]
 pub struct Extent {
     /// The first page.
     pub first: PageId,
@@ -26,7 +28,24 @@ pub struct Extent {
     pub page_count: u32,
 }
 
+impl From<(FileId, u32, u32)> for Extent {
+    fn from((file, block, page_count): (FileId, u32, u32)) -> Self {
+        Self { first: PageId { file, block }, page_count }
+    }
+}
+
+impl From<Extent> for (FileId, u32, u32) {
+    fn from(Extent { first, page_count }: Extent) -> Self {
+        (first.file, first.block, page_count)
+    }
+}
+
 impl Extent {
+    pub(crate) fn contains(self, page_id: PageId) -> bool {
+        let index = page_id.block.checked_sub(self.first.block);
+        page_id.file == self.first.file && index.is_some_and(|index| index < self.page_count)
+    }
+
     /// Splits the extent at stripe boundaries, so that each part is on one shard.
     pub fn split_stripes(mut self) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {

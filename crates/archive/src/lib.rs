@@ -13,6 +13,7 @@
 //! | `packs/ID/INDEX` | Page images of one snapshot. |
 //! | `manifests/END-START-FIRST-LAST-ID-ORIGIN` | A snapshot's shards and their offsets in its packs. |
 //! | `shard-log/indexes/CHUNK`, `shard-log/packs/CHUNK/START-INDEX` | Recent log, by shard. |
+//! | `page-index/roots/END-START-ID-...`, `page-index/packs/END-ID/INDEX` | The log, by page. |
 //! | `objects/NAME` | A small object of a database engine. |
 //! | `object-index/GENERATION`, `object-index/head` | The names of those that a restore copies. |
 //!
@@ -39,6 +40,8 @@ mod object_index;
 mod owner;
 mod page_directory;
 mod page_file;
+mod page_index;
+mod page_reader;
 mod page_window;
 mod paths;
 mod reconstruct;
@@ -66,6 +69,11 @@ pub use log_checksums::{BatchChecksum, LogChecksums};
 pub use log_segment::{Batch, SEGMENT_BYTES};
 pub use log_upload::{LogUploader, SegmentBuilder};
 pub use page_directory::PageDirectory;
+pub use page_index::{
+    INDEX_LEVEL_COUNT, IndexOptions, IndexPlan, IndexWriter, LogSorter, RunName, SortedLog,
+    get_level_bytes,
+};
+pub use page_reader::{PageReader, ReaderOptions};
 pub use page_window::PageHistory;
 pub use reconstruct::{LogReconstructor, Reconstruction};
 pub use reconstruct_options::ReconstructOptions;

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_format::{Position, combine_checksums, compute_checksum};
 
 use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
-use crate::envelope::HEADER_BYTES;
+use crate::envelope::COMPRESSED_HEADER_BYTES;
 use crate::{Archive, ArchiveError, SegmentRange, StoredSegment};
 
 /// Bounds the memory at 12 MiB. The oldest boundaries are forgotten first.
@@ -95,8 +95,11 @@ impl Archive {
         let prefix_checksum = compute_checksum(&prefix);
         let checksum =
             combine_checksums(prefix_checksum, batches.checksum, batches.length as usize);
-        Ok(segment.object_bytes == HEADER_BYTES as u64 + 8 + batches.length
-            && self.backend.get(&path, Some(0..HEADER_BYTES as u64)).await?
-                == envelope.build_header(&path, checksum))
+        if segment.object_bytes < COMPRESSED_HEADER_BYTES as u64 {
+            return Ok(false);
+        }
+        let prefix = self.backend.get(&path, Some(0..COMPRESSED_HEADER_BYTES as u64)).await?;
+        let body_bytes = size_of::<Position>() as u64 + batches.length;
+        Ok(envelope.matches_body(&path, (&prefix, segment.object_bytes), (checksum, body_bytes)))
     }
 }

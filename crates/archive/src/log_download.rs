@@ -1,14 +1,16 @@
 //! Brings a range of the archived log into a [`RecordSpill`].
 
 use futures_util::{StreamExt, stream};
+use surgepage_format::{RecordFormat, RecordSink};
 use surgepage_protocol::shard::ShardSet;
 
+use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
 use crate::record_spill::RecordSpill;
 use crate::{
     Archive, ArchiveError, Batch, ReconstructOptions, SEGMENT_BYTES, SegmentRange, StoredSegment,
 };
 
-const MAX_SEGMENT_READS_IN_FLIGHT: usize = 8;
+const MAX_BUFFERED_SEGMENT_BYTES: u64 = 8 * SEGMENT_BYTES;
 
 /// With over one in this many shards, whole segments are cheaper than ranged reads.
 const MIN_SHARD_LOG_SELECTIVITY: usize = 3;
@@ -54,9 +56,31 @@ pub async fn download_segments(
     range: SegmentRange,
 ) -> Result<(), ArchiveError> {
     spill.set_window(range);
-    let SegmentRange { start: mut cursor, end } = range;
-    let read_count =
-        (spill.max_buffered_bytes / SEGMENT_BYTES as usize).clamp(1, MAX_SEGMENT_READS_IN_FLIGHT);
+    let buffer_bytes = (spill.max_buffered_bytes as u64).min(MAX_BUFFERED_SEGMENT_BYTES);
+    let push_batch = |batch: &Batch| {
+        split_batch(&*options.format, batch, spill)?;
+        spill.check_writes()
+    };
+    visit_batches(archive, range, buffer_bytes, push_batch).await
+}
+
+pub(crate) fn split_batch(
+    format: &dyn RecordFormat,
+    Batch { start, bytes }: &Batch,
+    sink: &mut dyn RecordSink,
+) -> Result<(), ArchiveError> {
+    let result = format.split_batch(*start, bytes, sink);
+    result.map_err(|error| ArchiveError::corrupt(format!("at position {start}"), error))
+}
+
+/// Passes each batch that overlaps `range` to `visit`, and perhaps some later ones. It reads as many
+/// segments at once as fit in `buffer_bytes`.
+pub(crate) async fn visit_batches(
+    archive: &Archive,
+    SegmentRange { start: mut cursor, end }: SegmentRange,
+    buffer_bytes: u64,
+    mut visit: impl FnMut(&Batch) -> Result<(), ArchiveError>,
+) -> Result<(), ArchiveError> {
     let mut previous = None::<(StoredSegment, Vec<Batch>)>;
     while cursor < end {
         let mut segments = archive.list_next_segments(cursor).await?;
@@ -71,6 +95,10 @@ pub async fn download_segments(
             )));
         }
         segments.retain(|segment| segment.range.start < end);
+        let lengths =
+            segments.iter().map(|segment| segment.range.end.bytes_since(segment.range.start));
+        let read_count = buffer_bytes / lengths.max().unwrap_or(0).clamp(1, SEGMENT_BYTES);
+        let read_count = (read_count as usize).clamp(1, MAX_SMALL_REQUESTS_IN_FLIGHT);
         let mut next_starts =
             Vec::from_iter(segments.iter().skip(1).map(|segment| segment.range.start)).into_iter();
         let reads = segments
@@ -93,10 +121,7 @@ pub async fn download_segments(
             previous.iter().try_for_each(|previous| check_overlap(previous, &current))?;
             for batch in &current.1 {
                 if batch.get_end() > cursor {
-                    options.format.split_batch(batch.start, &batch.bytes, spill).map_err(
-                        |error| ArchiveError::corrupt(format!("at position {cursor}"), error),
-                    )?;
-                    spill.check_writes()?;
+                    visit(batch)?;
                     cursor = batch.get_end();
                 }
             }

@@ -115,7 +115,19 @@ impl Archive {
         mode: PutMode,
     ) -> Result<(), ArchiveError> {
         let path = range.to_path(stamp);
-        self.get_envelope(&path).write_header(&mut bytes, &path);
+        let envelope = self.get_envelope(&path);
+        if stamp.is_some() {
+            // Release 0.2.0 does not list a stamped segment.
+            let path = path.clone();
+            let compress = tokio::task::spawn_blocking(move || {
+                let mut object = Vec::new();
+                envelope.append_compressed(&mut object, &bytes[envelope::HEADER_BYTES..], &path);
+                object
+            });
+            bytes = compress.await.map_err(object_store::Error::from)?;
+        } else {
+            envelope.write_header(&mut bytes, &path);
+        }
         let header = bytes[..envelope::HEADER_BYTES].to_vec();
         if self.backend.put(&path, bytes, mode).await?
             || self.backend.get(&path, Some(0..header.len() as u64)).await? == header

@@ -198,7 +198,7 @@ impl Reconstruction {
     ) -> Result<(), ArchiveError> {
         if let Some((archive, snapshot)) = self.archive.as_ref().zip(self.snapshots.get(&shard)) {
             let reads = (snapshot.blocks.clone().into_iter())
-                .map(|location| archive.read_block(snapshot.name, shard, location));
+                .map(async |location| archive.read_block(snapshot.name, shard, &location).await);
             let mut blocks = stream::iter(reads).buffered(MAX_BLOCK_READS_IN_FLIGHT);
             while let Some((position, pages)) = blocks.try_next().await? {
                 for StoredPage { page_id, image } in pages {

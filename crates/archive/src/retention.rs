@@ -123,6 +123,7 @@ impl Archive {
         let wal_start = ages.pins.remove(&wal_pin).unwrap_or(Position::MAX);
         let oldest = ages.pins.into_values().fold(ages.retention_start, Position::min);
         self.delete_before(oldest.min(protected), wal_start).await?;
+        self.delete_expired_runs(self.read_log_start().await?, &[]).await?;
         self.delete_unneeded_chunks(protected).await.and(write_result)
     }
 

@@ -18,7 +18,7 @@ use crate::paths::LOG_DIRECTORY;
 pub(crate) const DIRECTORY_SHIFT: u32 = 30;
 
 /// A range of the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SegmentRange {
     /// The end of its last batch.
     pub end: Position,
@@ -49,6 +49,15 @@ pub struct StoredSegment {
 }
 
 impl SegmentRange {
+    /// Returns whether the record at `position` is in the range.
+    pub fn contains(self, position: Position) -> bool {
+        self.start < position && position <= self.end
+    }
+
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        self.start.max(other.start) < self.end.min(other.end)
+    }
+
     /// Parses a name that has only the two positions.
     pub(crate) fn from_path(path: &Path) -> Option<Self> {
         let [end, start] = parse_name_fields(path)?.map(Position);

@@ -19,26 +19,26 @@ use object_store::PutMode;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position};
-use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::lineage::{ANY_EPOCH, Lineage, Origin};
 use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
 use crate::lineage_filter::{LogObject, format_origin};
 use crate::paths::MANIFEST_DIRECTORY;
-use crate::{Archive, ArchiveError, envelope};
+use crate::{Archive, ArchiveError, Extent};
 
 /// A snapshot without a manifest is abandoned once it has had no new pack for this long.
 pub(crate) const ABANDONED_AGE: Duration = Duration::from_hours(24);
 
 /// The largest page count of a block, which is the unit of checksums and reads.
-pub const MAX_BLOCK_PAGES: usize = 128;
+pub const MAX_BLOCK_PAGES: usize = 32;
 
 /// The size at which a pack is uploaded. It bounds the writer's memory.
 const PACK_BYTES: usize = 4 << 20;
 
-/// The pack count after which a snapshot takes no further shard. It bounds the work a crash loses.
-const FULL_PACK_COUNT: u32 = 32;
+/// The page count after which a snapshot takes no further shard. It bounds the work a crash loses.
+const FULL_PAGE_COUNT: usize = 16 << 10;
 
 pub(crate) const PACK_DIRECTORY: &str = "packs";
 
@@ -111,8 +111,30 @@ pub(crate) struct Manifest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct BlockLocation {
-    pack_index: u32,
-    bytes: Range<u64>,
+    pub pack_index: u32,
+    pub bytes: Range<u64>,
+    /// The block's pages. Releases up to 0.2.0 do not list them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extents: Option<Vec<Extent>>,
+}
+
+impl Manifest {
+    pub fn get_memory_bytes(&self) -> usize {
+        let count_bytes = |block: &BlockLocation| {
+            size_of::<BlockLocation>() + block.extents.as_deref().map_or(0, size_of_val)
+        };
+        let block_bytes: usize = self.shards.values().flatten().map(count_bytes).sum();
+        block_bytes + 2 * self.shards.len() * size_of::<(ShardId, Vec<BlockLocation>)>()
+    }
+}
+
+/// Joins the consecutive ones of `pages`.
+pub(crate) fn list_extents(pages: &[StoredPage]) -> Vec<Extent> {
+    let runs = pages.chunk_by(|left, right| {
+        let (left, right) = (left.page_id, right.page_id);
+        left.file == right.file && left.block.checked_add(1) == Some(right.block)
+    });
+    runs.map(|run| Extent { first: run[0].page_id, page_count: run.len() as u32 }).collect()
 }
 
 pub(crate) fn build_pack_directory(snapshot_id: u64) -> Path {
@@ -134,6 +156,7 @@ pub struct SnapshotWriter {
     renewed_at: SystemTime,
     pack: Vec<u8>,
     pack_index: u32,
+    page_count: usize,
 }
 
 impl SnapshotWriter {
@@ -149,6 +172,7 @@ impl SnapshotWriter {
             renewed_at: SystemTime::now(),
             pack: Vec::new(),
             pack_index: 0,
+            page_count: 0,
         }
     }
 
@@ -165,13 +189,20 @@ impl SnapshotWriter {
         for block_pages in pages.chunks(MAX_BLOCK_PAGES) {
             let offset = self.pack.len();
             // Growing would copy megabytes in one step.
-            self.pack.reserve_exact(2 * PACK_BYTES - offset);
-            self.pack.put_bytes(0, envelope::HEADER_BYTES);
-            encode_block(&mut self.pack, shard, position, block_pages);
-            let path = build_pack_path(self.id, self.pack_index);
-            self.archive.get_envelope(&path).write_header(&mut self.pack[offset..], &path);
-            let bytes = offset as u64..self.pack.len() as u64;
-            let location = BlockLocation { pack_index: self.pack_index, bytes };
+            self.pack.reserve_exact(PACK_BYTES + 2 * MAX_BLOCK_PAGES * PAGE_SIZE - offset);
+            let (path, mut body) = (build_pack_path(self.id, self.pack_index), Vec::new());
+            encode_block(&mut body, shard, position, block_pages);
+            let envelope = self.archive.get_envelope(&path);
+            if self.may_compress().await? {
+                envelope.append_compressed(&mut self.pack, &body, &path);
+            } else {
+                envelope.append_plain(&mut self.pack, &body, &path);
+            }
+            let (bytes, extents) =
+                (offset as u64..self.pack.len() as u64, list_extents(block_pages));
+            let location =
+                BlockLocation { pack_index: self.pack_index, bytes, extents: Some(extents) };
+            self.page_count += block_pages.len();
             self.manifest.shards.entry(shard).or_default().push(location);
             if self.pack.len() >= PACK_BYTES {
                 self.upload_pack().await?;
@@ -180,9 +211,16 @@ impl SnapshotWriter {
         Ok(())
     }
 
+    /// Returns whether no node of release 0.2.0 reads the snapshot. An import precedes every owner.
+    async fn may_compress(&self) -> Result<bool, ArchiveError> {
+        let lineage = self.archive.get_lineage().await?;
+        let is_import = self.start == self.archive.identity.start_position;
+        Ok(lineage.names_origins || (is_import && lineage.get_epoch() == ANY_EPOCH))
+    }
+
     /// Returns whether the snapshot should be published once its current shard is complete.
     pub fn is_full(&self) -> bool {
-        self.pack_index >= FULL_PACK_COUNT
+        self.page_count >= FULL_PAGE_COUNT
     }
 
     /// Makes the snapshot visible, unless it has no shard. Every shard must be complete, and `end`
@@ -268,10 +306,7 @@ impl Archive {
         let verify_pack = |blocks: Vec<BlockLocation>| async move {
             let path = build_pack_path(snapshot.id, blocks[0].pack_index);
             let (start, end) = (blocks[0].bytes.start, blocks[blocks.len() - 1].bytes.end);
-            let bytes = self.backend.get(&path, Some(start..end)).await?;
-            if bytes.len() as u64 != end - start {
-                return Err(ArchiveError::corrupt(path, "it is truncated"));
-            }
+            let bytes = self.read_exact_range(&path, start..end).await?;
             blocks.iter().try_for_each(|block| {
                 let range =
                     (block.bytes.start - start) as usize..(block.bytes.end - start) as usize;
@@ -293,10 +328,10 @@ impl Archive {
         &self,
         snapshot: SnapshotName,
         shard: ShardId,
-        location: BlockLocation,
+        location: &BlockLocation,
     ) -> Result<(Position, Vec<StoredPage>), ArchiveError> {
         let path = build_pack_path(snapshot.id, location.pack_index);
-        let bytes = self.backend.get(&path, Some(location.bytes)).await?;
+        let bytes = self.backend.get(&path, Some(location.bytes.clone())).await?;
         let body = self.get_envelope(&path).extract_body(bytes, &path)?;
         decode_block(&body, shard)
             .filter(|(position, _)| (snapshot.start..=snapshot.end).contains(position))
@@ -305,6 +340,7 @@ impl Archive {
 }
 
 fn encode_block(output: &mut Vec<u8>, shard: ShardId, position: Position, pages: &[StoredPage]) {
+    output.reserve(pages.len() * (PageId::ENCODED_BYTES + 1 + PAGE_SIZE) + 12);
     output.put_u32_le(shard.0);
     output.put_u64_le(position.0);
     for page in pages {

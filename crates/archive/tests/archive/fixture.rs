@@ -8,8 +8,8 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use surgepage_archive::{
-    Archive, ArchiveError, LogUploader, ReconstructOptions, SegmentStamp, SnapshotWriter,
-    StoredPage,
+    Archive, ArchiveError, LogSorter, LogUploader, ReconstructOptions, SegmentRange, SegmentStamp,
+    SnapshotWriter, SortedLog, StoredPage,
 };
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{NativeFormat, Operation, RECORD_HEADER_BYTES, encode_record};
@@ -56,9 +56,12 @@ fn generate_record(index: usize) -> Record {
     let page_id = PageId::new((key % 3).into(), (key >> 8) as u32 % 200);
     let is_truncation = index % 97 == 96;
     let insert = Operation::InsertOrSplit { key, value: &key.to_le_bytes() };
-    let mut bytes = Vec::new();
-    encode_record(&mut bytes, page_id, if is_truncation { Operation::Truncate } else { insert })
-        .unwrap();
+    encode_operation(page_id, if is_truncation { Operation::Truncate } else { insert })
+}
+
+fn encode_operation(page_id: PageId, operation: Operation) -> Record {
+    let (is_truncation, mut bytes) = (matches!(operation, Operation::Truncate), Vec::new());
+    encode_record(&mut bytes, page_id, operation).unwrap();
     Record { page_id, is_truncation, bytes }
 }
 
@@ -82,6 +85,25 @@ impl Fixture {
     /// Returns the position after the first `record_count` records.
     pub fn get_position(&self, record_count: usize) -> Position {
         START + self.records[..record_count].iter().map(|record| record.bytes.len() as u64).sum()
+    }
+
+    /// Replaces the log with `operations`.
+    pub fn set_operations<'a>(
+        &mut self,
+        operations: impl Iterator<Item = (PageId, Operation<'a>)>,
+    ) {
+        self.records =
+            operations.map(|(page_id, operation)| encode_operation(page_id, operation)).collect();
+    }
+
+    /// Returns the records at `indexes`, sorted in memory.
+    pub fn sort_records(&self, indexes: Range<usize>) -> Arc<SortedLog> {
+        let (start, end) = (self.get_position(indexes.start), self.get_position(indexes.end));
+        let mut sorter = LogSorter::new(SegmentRange { start, end });
+        let batch =
+            Vec::from_iter(self.records[indexes].iter().flat_map(|record| record.bytes.clone()));
+        NativeFormat::default().split_batch(start, &batch, &mut sorter).unwrap();
+        Arc::new(sorter.finish(end))
     }
 
     pub fn compute_pages(&self, record_count: usize) -> Pages {

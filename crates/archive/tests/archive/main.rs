@@ -8,6 +8,7 @@ mod lineage;
 mod log;
 mod named_objects;
 mod ownership;
+mod page_reader;
 mod pages;
 mod retention;
 mod s3;

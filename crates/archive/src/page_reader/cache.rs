@@ -1,0 +1,100 @@
+//! What a reader keeps of the archive. Every cached value is immutable, except for the listings.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::{ArchiveError, SegmentRange};
+
+/// The memory of a key, and of the cache's bookkeeping for it.
+const ITEM_BYTES: usize = 256;
+
+/// A run or a snapshot is named by its id, and a block also by its pack's index and its offset.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum CacheKey {
+    Page(PageId, Position),
+    Root(u64),
+    Directory(u64, u32, u64),
+    Entries(u64, u32, u64),
+    /// The segments that follow a position.
+    Segments(Position),
+    SortedSegments(SegmentRange),
+    Manifest(u64),
+    SnapshotBlock(u64, u32, u64),
+    SnapshotExtents(u64, u32, u64),
+}
+
+type Item = (Arc<dyn Any + Send + Sync>, u64);
+
+#[derive(Clone)]
+struct ItemWeighter;
+
+impl Weighter<CacheKey, Item> for ItemWeighter {
+    fn weight(&self, _: &CacheKey, (_, byte_count): &Item) -> u64 {
+        *byte_count
+    }
+}
+
+pub(super) struct ObjectCache(Cache<CacheKey, Item, ItemWeighter>);
+
+impl ObjectCache {
+    pub fn new(capacity_bytes: u64) -> Self {
+        // A value must fit in one of the cache's shards.
+        let options = (OptionsBuilder::new().shards(1).weight_capacity(capacity_bytes))
+            .estimated_items_capacity((capacity_bytes as usize / PAGE_SIZE).max(1))
+            .build()
+            .expect("the options are complete");
+        Self(Cache::with_options(options, ItemWeighter, Default::default(), Default::default()))
+    }
+
+    /// Returns the value of `key`. Of concurrent callers, only one runs its `load`.
+    pub async fn load_value<T: Any + Send + Sync>(
+        &self,
+        key: CacheKey,
+        load: impl Future<Output = Result<T, ArchiveError>>,
+        count_bytes: impl FnOnce(&T) -> usize,
+    ) -> Result<Arc<T>, ArchiveError> {
+        let load_item = async {
+            let value = Box::pin(load).await?;
+            let byte_count = (ITEM_BYTES + count_bytes(&value)) as u64;
+            Ok::<Item, ArchiveError>((Arc::new(value), byte_count))
+        };
+        let (value, _) = self.0.get_or_insert_async(&key, load_item).await?;
+        Ok(value.downcast().expect("each kind of key has one type"))
+    }
+}
+
+/// The result of a listing, with the time at which it arrived.
+pub(super) struct Listing<T>(Mutex<Option<(Instant, Arc<T>)>>);
+
+impl<T> Default for Listing<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> Listing<T> {
+    pub async fn load(
+        &self,
+        max_age: Duration,
+        list: impl Future<Output = Result<T, ArchiveError>>,
+    ) -> Result<Arc<T>, ArchiveError> {
+        let mut listing = self.0.lock().await;
+        if let Some((_, value)) = listing.as_ref().filter(|(time, _)| time.elapsed() < max_age) {
+            return Ok(value.clone());
+        }
+        let value = Arc::new(Box::pin(list).await?);
+        *listing = Some((Instant::now(), value.clone()));
+        Ok(value)
+    }
+
+    pub async fn expire(&self) {
+        self.0.lock().await.take();
+    }
+}

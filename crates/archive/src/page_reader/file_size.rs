@@ -1,0 +1,147 @@
+//! The size of a file at a position.
+//!
+//! Each part of the log knows the highest block that it has written. If a later truncation has
+//! removed that block, the file may be sparse below the cut, so the pages there are checked.
+
+use std::sync::Arc;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use surgepage_format::{FileId, PageId, Position};
+use surgepage_protocol::page_interval::PageContent;
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardSet};
+
+use super::{FileTruncations, LogPart, PageReader};
+use crate::page_index::{Cursor, EntryKind, Key, SortedLog};
+use crate::{ArchiveError, Extent, SegmentRange};
+
+/// The log of a query: its archived parts, and the tail after them.
+struct QueryLog<'a> {
+    parts: Vec<LogPart>,
+    tail: &'a [Arc<SortedLog>],
+    end: Position,
+}
+
+impl PageReader {
+    /// Returns 1 + the highest block of `file` that one of `shards` has at `position`, or that of
+    /// some higher block of another shard. `tail` is as for [`Self::read_page`].
+    pub async fn read_file_size(
+        &self,
+        file: FileId,
+        position: Position,
+        shards: &ShardSet,
+        tail: &[Arc<SortedLog>],
+    ) -> Result<u64, ArchiveError> {
+        self.retry_with_new_listing(async || {
+            self.compute_file_size(file, position, shards, tail).await
+        })
+        .await
+    }
+
+    async fn compute_file_size(
+        &self,
+        file: FileId,
+        end: Position,
+        shards: &ShardSet,
+        tail: &[Arc<SortedLog>],
+    ) -> Result<u64, ArchiveError> {
+        let archived = tail.first().map_or(end, |first| first.range.start.min(end));
+        let (bases, _) =
+            tokio::try_join!(self.select_bases(shards, archived), self.list_usable_runs())?;
+        let start = bases.iter().map(|base| base.start).min().unwrap_or(archived);
+        let parts = self.list_parts(SegmentRange { start, end: archived }).await?;
+        let log = QueryLog { parts, tail, end };
+        let (marks, truncations) = self.find_highest_blocks(file, &log).await?;
+        let find_limit = |start| truncations.find_limit(SegmentRange { start, end });
+        // A page exists at `size` - 1, and none from `max_size` on.
+        let (mut size, mut max_size) = (0, 0);
+        for (position, block_count) in marks {
+            let limit = find_limit(position);
+            size = size.max(if block_count <= limit { block_count } else { 0 });
+            max_size = max_size.max(block_count.min(limit));
+        }
+        for base in &bases {
+            let limit = find_limit(base.start);
+            let add_extent = |_, extent: &Extent| {
+                let first_block = u64::from(extent.first.block);
+                if extent.first.file == file && first_block < limit {
+                    size = size.max(limit.min(first_block + u64::from(extent.page_count)));
+                }
+            };
+            self.visit_extents(base, add_extent).await?;
+        }
+        for probe_count in [1, STRIPE_PAGES.into()] {
+            let blocks = max_size.saturating_sub(probe_count).max(size)..max_size;
+            let probes = blocks.clone().map(async |block| {
+                let content =
+                    self.read_page(PageId { file, block: block as u32 }, end, tail).await?;
+                Ok::<_, ArchiveError>(if content == PageContent::Absent { 0 } else { block + 1 })
+            });
+            size = try_join_all(probes).await?.into_iter().fold(size, u64::max);
+            max_size = max_size.min(blocks.start);
+        }
+        if max_size > size {
+            size = size.max(self.scan_for_file_size(file, &log, &truncations).await?);
+        }
+        Ok(size)
+    }
+
+    /// Returns each part's last size of `file` with its position, and the file's truncations.
+    async fn find_highest_blocks(
+        &self,
+        file: FileId,
+        log: &QueryLog<'_>,
+    ) -> Result<(Vec<(Position, u64)>, FileTruncations), ArchiveError> {
+        let searches = stream::iter(0..log.parts.len() + log.tail.len()).map(async |index| {
+            let sorted = self.load_query_part(log, index).await?;
+            let window = SegmentRange { end: log.end, ..sorted.range };
+            let (entries, _) = self.find_entries(&sorted, Key::for_file_size(file), window).await?;
+            let mark = entries.get_entry(0).map(|entry| (entry.position, entry.get_block_count()));
+            Ok::<_, ArchiveError>((mark, Vec::from_iter(sorted.list_truncations(file, log.end))))
+        });
+        let mut searches = searches.buffer_unordered(self.options.runs_in_flight);
+        let (mut marks, mut truncations) = (Vec::new(), Vec::new());
+        while let Some((mark, part_truncations)) = searches.try_next().await? {
+            marks.extend(mark);
+            truncations.extend(part_truncations);
+        }
+        Ok((marks, FileTruncations(truncations)))
+    }
+
+    /// Reads all of `log`, and returns 1 + the highest block of `file` whose record has survived.
+    async fn scan_for_file_size(
+        &self,
+        file: FileId,
+        log: &QueryLog<'_>,
+        truncations: &FileTruncations,
+    ) -> Result<u64, ArchiveError> {
+        let mut size = 0;
+        for index in 0..log.parts.len() + log.tail.len() {
+            let sorted = self.load_query_part(log, index).await?;
+            let mut cursor = Cursor::open(&self.archive, &sorted).await?;
+            while let Some(entry) = cursor.get_entry() {
+                let page_id = entry.key.get_page_id();
+                if (entry.kind, page_id.file) == (EntryKind::Record, file)
+                    && u64::from(page_id.block) >= size
+                    && entry.position <= log.end
+                    && truncations.find_removal(page_id, log.end) < Some(entry.position)
+                {
+                    size = u64::from(page_id.block) + 1;
+                }
+                cursor.advance().await?;
+            }
+        }
+        Ok(size)
+    }
+
+    async fn load_query_part(
+        &self,
+        log: &QueryLog<'_>,
+        index: usize,
+    ) -> Result<Arc<SortedLog>, ArchiveError> {
+        match log.parts.get(index) {
+            Some(part) => self.load_part(part).await,
+            None => Ok(log.tail[index - log.parts.len()].clone()),
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Covers a range of the log with runs and sorted segments, and finds a key in one of them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use surgepage_format::Position;
+
+use super::PageReader;
+use super::cache::CacheKey;
+use crate::log_download::{split_batch, visit_batches};
+use crate::page_index::{EntryList, Key, LogSorter, RunName, SortedEntries, SortedLog};
+use crate::{ArchiveError, SEGMENT_BYTES, SegmentRange, StoredSegment};
+
+/// A superseded run outlives this age of a listing.
+const MAX_RUN_LISTING_AGE: Duration = Duration::from_secs(5);
+
+/// Smaller segments are sorted together.
+const MIN_SORTED_BYTES: u64 = SEGMENT_BYTES / 2;
+
+/// A run or consecutive segments.
+pub(crate) struct LogPart {
+    source: PartSource,
+    /// What it contributes to its range.
+    pub window: SegmentRange,
+}
+
+enum PartSource {
+    Run(RunName),
+    Segments(SegmentRange),
+}
+
+impl LogPart {
+    /// Returns how much log it sorts in memory.
+    pub fn count_unindexed_bytes(&self) -> u64 {
+        match self.source {
+            PartSource::Run(_) => 0,
+            PartSource::Segments(_) => self.window.end.bytes_since(self.window.start),
+        }
+    }
+
+    /// Makes it sort no log before `start`.
+    pub fn skip_to(&mut self, start: Position) {
+        if let PartSource::Segments(range) = &mut self.source {
+            range.start = range.start.max(start);
+        }
+    }
+}
+
+impl PageReader {
+    pub(super) async fn list_usable_runs(&self) -> Result<Arc<Vec<RunName>>, ArchiveError> {
+        let list_runs = async {
+            let mut runs = self.archive.list_runs().await?;
+            let mut unusable_runs =
+                self.unusable_runs.lock().expect("no holder of the lock panics");
+            *unusable_runs = runs.extract_if(.., |run| unusable_runs.contains(run)).collect();
+            runs.sort_by_key(|run| run.range.start);
+            Ok(runs)
+        };
+        self.runs.load(MAX_RUN_LISTING_AGE, list_runs).await
+    }
+
+    pub(crate) async fn expire_run_listing(&self) {
+        self.runs.expire().await
+    }
+
+    /// Returns the fewest parts whose windows are `range`, in log order.
+    pub(crate) async fn list_parts(
+        &self,
+        range: SegmentRange,
+    ) -> Result<Vec<LogPart>, ArchiveError> {
+        let runs = self.list_usable_runs().await?;
+        let (mut runs, mut parts, mut cursor) = (runs.iter().peekable(), Vec::new(), range.start);
+        let mut push_part = |source, start: &mut Position, end: Position| {
+            let end = end.min(range.end);
+            parts.push(LogPart { source, window: SegmentRange { start: *start, end } });
+            *start = end;
+        };
+        while cursor < range.end {
+            let started_runs = std::iter::from_fn(|| runs.next_if(|run| run.range.start <= cursor));
+            if let Some(&run) = started_runs.max().filter(|run| run.range.end > cursor) {
+                push_part(PartSource::Run(run), &mut cursor, run.range.end);
+                continue;
+            }
+            let gap_end = runs.peek().map_or(range.end, |run| run.range.start.min(range.end));
+            while cursor < gap_end {
+                for segments in self.list_segment_groups(cursor, range.end).await?.iter() {
+                    if cursor < gap_end {
+                        push_part(
+                            PartSource::Segments(*segments),
+                            &mut cursor,
+                            segments.end.min(gap_end),
+                        );
+                    }
+                }
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Returns at least one range of whole segments. They continue the log from `after`.
+    async fn list_segment_groups(
+        &self,
+        after: Position,
+        requested: Position,
+    ) -> Result<Arc<Vec<SegmentRange>>, ArchiveError> {
+        let list_groups = async {
+            let segments = self.archive.list_next_segments(after).await?;
+            if segments.is_empty() {
+                return Err(self.archive.explain_missing_log(after, requested).await);
+            }
+            Ok(group_segments(&segments))
+        };
+        let count_bytes = |groups: &Vec<_>| size_of_val(&groups[..]);
+        self.cache.load_value(CacheKey::Segments(after), list_groups, count_bytes).await
+    }
+
+    pub(crate) async fn load_part(&self, part: &LogPart) -> Result<Arc<SortedLog>, ArchiveError> {
+        let count_bytes = SortedLog::get_memory_bytes;
+        match part.source {
+            PartSource::Run(run) => {
+                self.cache
+                    .load_value(CacheKey::Root(run.id), self.archive.read_root(run), count_bytes)
+                    .await
+            }
+            PartSource::Segments(range) => {
+                let key = CacheKey::SortedSegments(range);
+                self.cache.load_value(key, self.sort_segments(range), count_bytes).await
+            }
+        }
+    }
+
+    async fn sort_segments(&self, range: SegmentRange) -> Result<SortedLog, ArchiveError> {
+        let (_permit, mut sorter) = (self.sort_permits.acquire().await, LogSorter::new(range));
+        let push_batch = |batch: &_| split_batch(self.get_format(), batch, &mut sorter);
+        visit_batches(&self.archive, range, SEGMENT_BYTES, push_batch).await?;
+        Ok(sorter.finish(range.end))
+    }
+
+    /// Returns the entries of `key` in `window` back to the last base, newest first, and whether
+    /// there is a base.
+    pub(super) async fn find_entries(
+        &self,
+        log: &SortedLog,
+        key: Key,
+        mut window: SegmentRange,
+    ) -> Result<(EntryList, bool), ArchiveError> {
+        let mut entries = EntryList::default();
+        while let Some(block) = self.find_block(log, (key, window.end)).await? {
+            for entry in block.find_entries(key, window).rev() {
+                entries.push_entry(entry);
+                if entry.is_base(self.get_format()) {
+                    return Ok((entries, true));
+                }
+            }
+            // The key's earlier entries can be in the previous block.
+            match block.get_entry(0) {
+                Some(first) if first.key == key && window.contains(first.position) => {
+                    window.end = Position(first.position.0 - 1)
+                }
+                _ => break,
+            }
+        }
+        Ok((entries, false))
+    }
+
+    /// Returns the last block that starts at or before `target`.
+    async fn find_block(
+        &self,
+        log: &SortedLog,
+        target: (Key, Position),
+    ) -> Result<Option<Arc<EntryList>>, ArchiveError> {
+        let (run, root) = match &log.entries {
+            SortedEntries::InMemory(entries) => return Ok(Some(entries.clone())),
+            SortedEntries::Stored(run, pointers) => (*run, pointers),
+        };
+        let mut directory: Option<Arc<Vec<_>>> = None;
+        loop {
+            let pointers = directory.as_deref().unwrap_or(root);
+            let count = pointers.partition_point(|pointer| pointer.first <= target);
+            let Some(pointer) = pointers[..count].last() else { return Ok(None) };
+            let (pack_index, offset) = (pointer.pack_index, pointer.bytes.start);
+            if !pointer.is_directory {
+                let (key, read) = (
+                    CacheKey::Entries(run.id, pack_index, offset),
+                    self.archive.read_entries(run, pointer),
+                );
+                return self
+                    .cache
+                    .load_value(key, read, EntryList::get_memory_bytes)
+                    .await
+                    .map(Some);
+            }
+            let (key, read) = (
+                CacheKey::Directory(run.id, pack_index, offset),
+                self.archive.read_directory(run, pointer),
+            );
+            directory = Some(
+                self.cache.load_value(key, read, |pointers| size_of_val(&pointers[..])).await?,
+            );
+        }
+    }
+}
+
+/// Joins a chain of segments, which may overlap, into consecutive ranges.
+fn group_segments(segments: &[StoredSegment]) -> Vec<SegmentRange> {
+    let mut groups = Vec::<SegmentRange>::new();
+    for StoredSegment { range, .. } in segments {
+        match groups.last_mut() {
+            Some(last)
+                if last.end.bytes_since(last.start) < MIN_SORTED_BYTES || last.end == range.end =>
+            {
+                last.end = range.end
+            }
+            last => {
+                let start = last.map_or(range.start, |last| last.end);
+                groups.push(SegmentRange { start, end: range.end })
+            }
+        }
+    }
+    groups
+}

@@ -1,0 +1,249 @@
+//! Reads single pages and file sizes at any archived position, with a bounded number of requests.
+//!
+//! A page is its image in the newest snapshot, plus its entries in each run of the index since
+//! then, which are read in parallel. Log that no run holds is read from its segments, which takes
+//! longer. The futures compute, so they must not share a thread with latency-sensitive work.
+
+mod cache;
+mod file_size;
+mod log_parts;
+mod snapshots;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use futures_util::future::{LocalBoxFuture, try_join_all};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
+use surgepage_protocol::page_interval::PageContent;
+use surgepage_protocol::shard::{ShardId, ShardSet};
+use tokio::sync::Semaphore;
+
+use self::cache::{CacheKey, Listing, ObjectCache};
+pub(crate) use self::log_parts::LogPart;
+use self::snapshots::SnapshotListing;
+use crate::page_index::{Entry, EntryList, Key, RunName, SortedLog};
+use crate::{Archive, ArchiveError, SegmentRange};
+
+/// How often a read starts again because objects were replaced or are damaged.
+const MAX_RETRY_COUNT: usize = 8;
+
+/// How many parts of the log are sorted at once. Each can take tens of megabytes.
+const MAX_SORTS_IN_FLIGHT: usize = 3;
+
+/// The resources of a [`PageReader`].
+#[derive(Clone)]
+pub struct ReaderOptions {
+    /// The cluster's record format.
+    pub format: Arc<dyn RecordFormat>,
+    /// The memory for cached pages and parts of objects.
+    pub cache_bytes: u64,
+    /// How many runs one read searches at once, newest first. With fewer, it takes longer, but a
+    /// page that has a recent image needs fewer requests.
+    pub runs_in_flight: usize,
+}
+
+/// Reads pages from one archive. Concurrent reads share requests.
+pub struct PageReader {
+    archive: Archive,
+    options: ReaderOptions,
+    cache: ObjectCache,
+    runs: Listing<Vec<RunName>>,
+    snapshots: Listing<SnapshotListing>,
+    /// The listed runs that have a missing or damaged object.
+    unusable_runs: Mutex<BTreeSet<RunName>>,
+    sort_permits: Semaphore,
+}
+
+/// The position and the block count of each truncation of one file, in any order.
+pub(crate) struct FileTruncations(pub Vec<(Position, u32)>);
+
+impl FileTruncations {
+    /// Returns the position of the last one up to `end` that removes `page_id`.
+    pub fn find_removal(&self, page_id: PageId, end: Position) -> Option<Position> {
+        let removals = self
+            .0
+            .iter()
+            .filter(|(position, block_count)| *position <= end && page_id.block >= *block_count);
+        removals.map(|(position, _)| *position).max()
+    }
+
+    /// Returns the lowest block count in `window`.
+    pub fn find_limit(&self, window: SegmentRange) -> u64 {
+        let truncations = self.0.iter().filter(|(position, _)| window.contains(*position));
+        truncations.map(|(_, block_count)| u64::from(*block_count)).min().unwrap_or(u64::MAX)
+    }
+}
+
+/// Advances a page, which has `content` at `start`, by its `entries` and its last `removal`.
+pub(crate) fn apply_changes<'a>(
+    format: &dyn RecordFormat,
+    (content, mut start): (&mut PageContent, Position),
+    entries: impl Iterator<Item = Entry<'a>>,
+    removal: Option<Position>,
+) {
+    if let Some(removal) = removal.filter(|removal| *removal > start) {
+        (*content, start) = (PageContent::Absent, removal);
+    }
+    for entry in entries.filter(|entry| entry.position > start) {
+        entry.apply_to(format, content);
+    }
+}
+
+/// What one part of the log holds of a page.
+struct PageChanges {
+    /// From the last base on, newest first.
+    entries: EntryList,
+    removal: Option<Position>,
+    /// Whether the page does not depend on earlier parts.
+    is_sufficient: bool,
+}
+
+impl PageReader {
+    /// Creates a reader with empty caches. It sends no request yet.
+    pub fn new(archive: Archive, options: ReaderOptions) -> Self {
+        Self {
+            cache: ObjectCache::new(options.cache_bytes),
+            archive,
+            options,
+            runs: Listing::default(),
+            snapshots: Listing::default(),
+            unusable_runs: Mutex::default(),
+            sort_permits: Semaphore::new(MAX_SORTS_IN_FLIGHT),
+        }
+    }
+
+    /// Returns the archive.
+    pub fn get_archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    pub(crate) fn get_format(&self) -> &dyn RecordFormat {
+        &*self.options.format
+    }
+
+    /// Returns the page at `position`, before [`RecordFormat::finish_page`].
+    ///
+    /// `tail` holds consecutive ranges of the log with all of the page's records. Only the log up to
+    /// its start must be archived.
+    pub async fn read_page(
+        &self,
+        page_id: PageId,
+        position: Position,
+        tail: &[Arc<SortedLog>],
+    ) -> Result<PageContent, ArchiveError> {
+        let start = tail.first().map_or(position, |first| first.range.start.min(position));
+        let mut content = PageContent::clone(&*self.read_archived_page(page_id, start).await?);
+        for log in tail {
+            let window = SegmentRange { end: position, start };
+            let PageChanges { entries, removal, .. } =
+                self.find_changes(log, page_id, window).await?;
+            apply_changes(self.get_format(), (&mut content, start), entries.iter().rev(), removal);
+        }
+        Ok(content)
+    }
+
+    fn read_archived_page(
+        &self,
+        page_id: PageId,
+        position: Position,
+    ) -> LocalBoxFuture<'_, Result<Arc<PageContent>, ArchiveError>> {
+        let compute_page =
+            self.retry_with_new_listing(async move || self.compute_page(page_id, position).await);
+        self.cache
+            .load_value(CacheKey::Page(page_id, position), compute_page, |_| PAGE_SIZE)
+            .boxed_local()
+    }
+
+    async fn compute_page(
+        &self,
+        page_id: PageId,
+        position: Position,
+    ) -> Result<PageContent, ArchiveError> {
+        let shard = ShardId::for_page(page_id, self.archive.identity.shard_count);
+        let shards = ShardSet([shard].into());
+        let (mut bases, _) =
+            tokio::try_join!(self.select_bases(&shards, position), self.list_usable_runs())?;
+        let base = bases.pop().expect("each shard has a base");
+        let parts = self.list_parts(SegmentRange { start: base.start, end: position }).await?;
+        let find_changes = async |part: &LogPart| {
+            self.find_changes(&*self.load_part(part).await?, page_id, part.window).await
+        };
+        let read_log = async {
+            let reads = stream::iter(parts.iter().rev()).map(find_changes);
+            let (mut reads, mut changes) =
+                (reads.buffered(self.options.runs_in_flight), Vec::new());
+            while !changes.last().is_some_and(|last: &PageChanges| last.is_sufficient)
+                && let Some(part_changes) = reads.try_next().await?
+            {
+                changes.push(part_changes);
+            }
+            Ok::<_, ArchiveError>(changes)
+        };
+        let (changes, (mut content, start)) =
+            tokio::try_join!(read_log, self.read_base_page(&base, page_id, position))?;
+        let removal = changes.iter().filter_map(|changes| changes.removal).max();
+        let entries = changes.iter().rev().flat_map(|changes| changes.entries.iter().rev());
+        apply_changes(self.get_format(), (&mut content, start), entries, removal);
+        Ok(content)
+    }
+
+    async fn find_changes(
+        &self,
+        log: &SortedLog,
+        page_id: PageId,
+        window: SegmentRange,
+    ) -> Result<PageChanges, ArchiveError> {
+        let truncations = FileTruncations(log.list_truncations(page_id.file, window.end).collect());
+        let removal =
+            truncations.find_removal(page_id, window.end).filter(|removal| *removal > window.start);
+        let window = SegmentRange { start: removal.unwrap_or(window.start), ..window };
+        let (entries, has_base) = self.find_entries(log, Key::for_page(page_id), window).await?;
+        Ok(PageChanges { entries, removal, is_sufficient: has_base || removal.is_some() })
+    }
+
+    /// Runs `read`, and again with new listings if an object that they name is gone or unusable.
+    async fn retry_with_new_listing<T>(
+        &self,
+        mut read: impl AsyncFnMut() -> Result<T, ArchiveError>,
+    ) -> Result<T, ArchiveError> {
+        let mut has_listed_again = false;
+        for _ in 0..MAX_RETRY_COUNT {
+            match read().await {
+                Err(ArchiveError::UnusableRun { run, .. }) => {
+                    self.unusable_runs.lock().expect("no holder of the lock panics").insert(run);
+                }
+                // Retention may have deleted a snapshot and its log since the listing.
+                Err(error) if !error.is_outage() && !has_listed_again => {
+                    has_listed_again = true;
+                    self.snapshots.expire().await;
+                }
+                result => return result,
+            }
+            self.expire_run_listing().await;
+        }
+        read().await
+    }
+
+    /// Returns a position after `requested`, which has expired, from which reads succeed.
+    pub async fn find_oldest_position(
+        &self,
+        requested: Position,
+    ) -> Result<Position, ArchiveError> {
+        let archive = &self.archive;
+        let starts = try_join_all([
+            archive.find_retention_start().boxed_local(),
+            archive.read_log_start().boxed_local(),
+        ]);
+        match starts.await?.into_iter().max() {
+            // A new archive has no snapshot at its start.
+            Some(start) if start > requested && archive.get_first_archived() < Some(start) => {
+                Ok(start)
+            }
+            _ => {
+                let range = archive.find_restorable_range().await?;
+                Ok(range.oldest.unwrap_or(range.newest).max(requested + 1))
+            }
+        }
+    }
+}
