@@ -34,8 +34,8 @@ pub(crate) const ABANDONED_AGE: Duration = Duration::from_hours(24);
 /// The largest page count of a block, which is the unit of checksums and reads.
 pub const MAX_BLOCK_PAGES: usize = 32;
 
-/// The size at which a pack is uploaded. It bounds the writer's memory.
-const PACK_BYTES: usize = 4 << 20;
+/// The page count at which a pack is uploaded. It bounds the writer's memory.
+const PACK_PAGES: usize = 512;
 
 /// The page count after which a snapshot takes no further shard. It bounds the work a crash loses.
 const FULL_PAGE_COUNT: usize = 16 << 10;
@@ -189,7 +189,9 @@ impl SnapshotWriter {
         for block_pages in pages.chunks(MAX_BLOCK_PAGES) {
             let offset = self.pack.len();
             // Growing would copy megabytes in one step.
-            self.pack.reserve_exact(PACK_BYTES + 2 * MAX_BLOCK_PAGES * PAGE_SIZE - offset);
+            self.pack.reserve_exact(
+                ((PACK_PAGES + 2 * MAX_BLOCK_PAGES) * PAGE_SIZE).saturating_sub(offset),
+            );
             let (path, mut body) = (build_pack_path(self.id, self.pack_index), Vec::new());
             encode_block(&mut body, shard, position, block_pages);
             let envelope = self.archive.get_envelope(&path);
@@ -204,7 +206,7 @@ impl SnapshotWriter {
                 BlockLocation { pack_index: self.pack_index, bytes, extents: Some(extents) };
             self.page_count += block_pages.len();
             self.manifest.shards.entry(shard).or_default().push(location);
-            if self.pack.len() >= PACK_BYTES {
+            if self.page_count >= (self.pack_index as usize + 1) * PACK_PAGES {
                 self.upload_pack().await?;
             }
         }

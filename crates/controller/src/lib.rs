@@ -8,6 +8,7 @@
 //!
 //! None does I/O or reads a clock: `now` is a monotonic time since any fixed origin.
 
+pub mod burst;
 pub mod cpu_usage;
 mod filter;
 pub mod pushback;

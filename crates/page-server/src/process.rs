@@ -113,6 +113,7 @@ async fn serve_until_signal(
     spawn_local(cluster::follow_shard_map(server.clone(), client.clone(), metadata));
     spawn_local(crate::warnings::sample_warnings(server.clone()));
     spawn_local(transfer::write_due_chunks(server.clone()));
+    transfer::start_indexer(server.clone())?;
     let verify_stores = async {
         transfer::verify_migrated_stores(&server).await?;
         // A snapshot of a foreign store would put its pages in the archive.

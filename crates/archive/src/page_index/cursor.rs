@@ -12,6 +12,8 @@ use crate::{Archive, ArchiveError};
 /// The size at which a request takes no further block. One is in flight while another is decoded.
 const READ_BYTES: u64 = 512 << 10;
 
+type ReadTask = JoinHandle<Result<Bytes, ArchiveError>>;
+
 pub(crate) struct Cursor {
     block: Arc<EntryList>,
     index: usize,
@@ -61,7 +63,7 @@ struct RunScan {
     /// The blocks that no request covers yet, next one last.
     unread: Vec<BlockPointer>,
     /// A request for adjacent blocks of entries.
-    read: Option<(Vec<BlockPointer>, JoinHandle<Result<Bytes, ArchiveError>>)>,
+    read: Option<(Vec<BlockPointer>, ReadTask)>,
     blocks: VecDeque<(BlockPointer, Bytes)>,
 }
 

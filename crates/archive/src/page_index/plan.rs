@@ -59,6 +59,12 @@ impl IndexPlan {
             .saturating_sub(self.ranges.iter().map(count_bytes).sum())
     }
 
+    /// Returns the end of the run that holds the log after `position`, or else `position`.
+    pub fn find_indexed_end(&self, position: Position) -> Position {
+        let run = self.ranges.iter().find(|range| range.contains(position + 1));
+        run.map_or(position, |range| range.end)
+    }
+
     /// Returns the ranges of the missing runs of level 0, oldest first. The last can be incomplete.
     pub fn list_unindexed_ranges(&self) -> impl Iterator<Item = SegmentRange> {
         let (chunk_bytes, mut cursor) = (get_level_bytes(0), self.log.start);

@@ -12,7 +12,7 @@ use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardSet};
 
 use super::{FileTruncations, LogPart, PageReader};
-use crate::page_index::{Cursor, EntryKind, Key, SortedLog};
+use crate::page_index::{Cursor, EntryKind, Key, SortedEntries, SortedLog, get_level_bytes};
 use crate::{ArchiveError, Extent, SegmentRange};
 
 /// The log of a query: its archived parts, and the tail after them.
@@ -94,15 +94,25 @@ impl PageReader {
     ) -> Result<(Vec<(Position, u64)>, FileTruncations), ArchiveError> {
         let searches = stream::iter(0..log.parts.len() + log.tail.len()).map(async |index| {
             let sorted = self.load_query_part(log, index).await?;
-            let window = SegmentRange { end: log.end, ..sorted.range };
-            let (entries, _) = self.find_entries(&sorted, Key::for_file_size(file), window).await?;
-            let mark = entries.get_entry(0).map(|entry| (entry.position, entry.get_block_count()));
-            Ok::<_, ArchiveError>((mark, Vec::from_iter(sorted.list_truncations(file, log.end))))
+            let (mut window, mut marks) =
+                (SegmentRange { end: log.end, ..sorted.range }, Vec::new());
+            let key = Key::for_file_size(file);
+            while let Some(mark) = self.find_entries(&sorted, key, window).await?.0.get_entry(0) {
+                marks.push((mark.position, mark.get_block_count()));
+                if matches!(sorted.entries, SortedEntries::Stored(..)) {
+                    break;
+                }
+                // Log that was sorted in memory starts its marks again wherever a run can start.
+                window.end =
+                    Position((mark.position.0 - 1) / get_level_bytes(0) * get_level_bytes(0));
+            }
+            let truncations = Vec::from_iter(sorted.list_truncations(file, log.end));
+            Ok::<_, ArchiveError>((marks, truncations))
         });
         let mut searches = searches.buffer_unordered(self.options.runs_in_flight);
         let (mut marks, mut truncations) = (Vec::new(), Vec::new());
-        while let Some((mark, part_truncations)) = searches.try_next().await? {
-            marks.extend(mark);
+        while let Some((part_marks, part_truncations)) = searches.try_next().await? {
+            marks.extend(part_marks);
             truncations.extend(part_truncations);
         }
         Ok((marks, FileTruncations(truncations)))

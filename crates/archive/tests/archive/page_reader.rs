@@ -106,7 +106,7 @@ async fn pages_and_sizes_match_in_every_state_of_the_index() -> Result<()> {
         vec![0..215, 215..430, 900..1111],
         vec![430..650, 650..900, 1111..1500],
         vec![0..900, 1111..1700],
-        vec![0..1700],
+        vec![0..1700, 1700..1720],
     ]
     .into_iter()
     .enumerate()

@@ -5,6 +5,7 @@
 mod archive_access;
 mod calls;
 mod migrated_store;
+mod page_index;
 mod page_reconstruction;
 mod page_source;
 mod peer;
@@ -21,6 +22,7 @@ pub(crate) use calls::{TransferRequest, serve_transfer_calls};
 pub(crate) use migrated_store::{
     check_mismatch_markers, mark_store_unverified, verify_migrated_stores,
 };
+pub(crate) use page_index::start_indexer;
 pub(crate) use shard_log::write_due_chunks;
 pub(crate) use snapshot::write_due_snapshots;
 use surgepage_archive::ArchiveError;

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use super::DUE_LAG_FRACTION;
 use super::backlog::Backlog;
-use super::burst::Burst;
 use super::load::WriteLoad;
+use crate::burst::Burst;
 use crate::filter::{SmoothedRatio, normalize_to_range};
 use crate::replay::STEADY_LAG_FRACTION;
 use crate::replay::sample::SampleDelta;

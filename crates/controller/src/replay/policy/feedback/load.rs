@@ -1,6 +1,6 @@
 //! Estimates of the writers' load.
 
-use super::burst::{Burst, BurstDetector};
+use crate::burst::{Burst, BurstDetector};
 use crate::filter::SmoothedRatio;
 use crate::replay::WorkerSample;
 use crate::replay::sample::SampleDelta;

@@ -6,7 +6,6 @@
 
 mod age_limit;
 mod backlog;
-mod burst;
 mod disk_budget;
 mod headroom;
 mod load;

@@ -16,8 +16,8 @@ const FILTER_BURST_COUNT: f64 = 2.0;
 
 /// The log since the rate exceeded the threshold.
 #[derive(Clone, Copy)]
-pub(super) struct Burst {
-    pub start: Position,
+pub struct Burst {
+    pub(crate) start: Position,
     byte_count: f64,
     seconds: f64,
     threshold_rate: f64,
@@ -26,13 +26,14 @@ pub(super) struct Burst {
 }
 
 impl Burst {
-    pub fn get_mean_rate(&self) -> f64 {
+    pub(crate) fn get_mean_rate(&self) -> f64 {
         self.byte_count / self.seconds
     }
 }
 
+/// Follows the usual rate of the log.
 #[derive(Default)]
-pub(super) struct BurstDetector {
+pub struct BurstDetector {
     /// It includes bursts, so that frequent pulses raise the threshold.
     usual_rate: SmoothedRatio,
     candidate: Option<Burst>,
@@ -70,11 +71,12 @@ impl BurstDetector {
         self.usual_rate.add_sample(byte_count, seconds, age);
     }
 
+    /// Returns the current burst, if there is one.
     pub fn get_burst(&self) -> Option<Burst> {
         self.candidate.filter(|burst| burst.is_detected)
     }
 
-    pub fn get_usual_rate(&self) -> f64 {
+    pub(crate) fn get_usual_rate(&self) -> f64 {
         self.usual_rate.get_ratio().unwrap_or(0.0)
     }
 }
