@@ -52,6 +52,7 @@ const METHODS_WITHOUT_EPOCH_CONFIRMATION: [&str; 5] = [
 pub struct Client {
     pub(crate) shared: Arc<SharedState>,
     pub(crate) timeout: Duration,
+    pub(crate) reads_old_positions: bool,
 }
 
 pub(crate) struct SharedState {
@@ -140,7 +141,11 @@ impl Client {
             Connector::new(config)?,
             knowledge,
         );
-        Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT })
+        Ok(Self {
+            shared: Arc::new(shared),
+            timeout: Self::DEFAULT_TIMEOUT,
+            reads_old_positions: true,
+        })
     }
 
     /// Returns a client with connections of its own, for another runtime. It shares this client's
@@ -150,7 +155,7 @@ impl Client {
         let connector = self.get_connector().clone();
         let shared =
             SharedState::new(config, name.clone(), connector, log_service.knowledge.clone());
-        Self { shared: Arc::new(shared), timeout: self.timeout }
+        Self { shared: Arc::new(shared), ..*self }
     }
 
     pub(crate) fn get_connector(&self) -> &Connector {
@@ -159,7 +164,13 @@ impl Client {
 
     /// Returns a handle to the same connections whose calls fail after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout: timeout.min(Self::MAX_TIMEOUT) }
+        Self { shared: self.shared.clone(), timeout: timeout.min(Self::MAX_TIMEOUT), ..*self }
+    }
+
+    /// Returns a handle to the same connections whose reads before `history` get `too_old` at once,
+    /// instead of an answer from the archive.
+    pub fn without_old_positions(&self) -> Self {
+        Self { reads_old_positions: false, ..self.clone() }
     }
 
     /// Returns the client's name in `clients list`. `SURGEPAGE_CLIENT_NAME` sets it.
@@ -298,7 +309,7 @@ impl Client {
                 .find_replica_index(endpoint)
                 .map(|index| log_service.replicas[index].clone()),
             Endpoint::Worker(id) => router.find_channel(id).await?,
-            Endpoint::Relay(_) | Endpoint::Subscriber(_) => None,
+            Endpoint::ArchiveReader(_) | Endpoint::Relay(_) | Endpoint::Subscriber(_) => None,
         };
         Ok(channel
             .ok_or_else(|| ServiceError::invalid(format!("the cluster has no {endpoint}")))?)

@@ -39,6 +39,8 @@ const SHARDS_PER_STEP: usize = 4096;
 pub(crate) struct Worker {
     pub id: WorkerId,
     pub channel: Arc<Channel>,
+    /// Leads to the worker's archive reader. It connects at its first request.
+    pub archive_channel: Arc<Channel>,
     pub health: CopyHealth,
     /// For the reads of the shards whose first copy it holds.
     pub retry_budget: Arc<RetryBudget>,
@@ -150,15 +152,16 @@ impl RouterState {
                 .get(&id)
                 .is_none_or(|worker| worker.channel.target.get_address() != address)
             {
-                let channel = Channel::new(Target {
-                    connector: self.connector.clone(),
-                    endpoint: Endpoint::Worker(id),
-                    address: watch::channel(address.to_owned()).1,
-                    forwards_to: None,
+                let endpoints = [Endpoint::Worker(id), Endpoint::ArchiveReader(id)];
+                let [channel, archive_channel] = endpoints.map(|endpoint| {
+                    let (connector, address) =
+                        (self.connector.clone(), watch::channel(address.to_owned()).1);
+                    Channel::new(Target { connector, endpoint, address, forwards_to: None })
                 });
                 let worker = Worker {
                     id,
                     channel,
+                    archive_channel,
                     health: CopyHealth::default(),
                     retry_budget: RetryBudget::new().into(),
                     overload_window: OverloadWindow::new(),

@@ -123,6 +123,11 @@ impl Client {
 }
 
 impl Subscription {
+    /// Returns the lineage of the log that the last range came from.
+    pub fn get_known_lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
     pub(crate) fn new(client: &Client, request: Subscribe) -> Self {
         Self {
             client: client.clone(),

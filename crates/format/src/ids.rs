@@ -37,11 +37,14 @@ impl fmt::Display for Position {
     }
 }
 
+/// Parses a decimal number, or two hexadecimal halves as PostgreSQL prints an LSN: `16/B374D848`.
 impl FromStr for Position {
     type Err = ParseIntError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        text.parse().map(Self)
+        let Some((high, low)) = text.split_once('/') else { return text.parse().map(Self) };
+        let parse_half = |half| u32::from_str_radix(half, 16).map(u64::from);
+        Ok(Self(parse_half(high)? << 32 | parse_half(low)?))
     }
 }
 

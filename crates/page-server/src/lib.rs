@@ -5,6 +5,7 @@
 //! connections, watches the cluster, and talks to other servers and the archive. It reaches a worker
 //! only with the messages of a `WorkerHandle`.
 
+mod archive_reads;
 mod background_thread;
 mod cluster;
 mod error;

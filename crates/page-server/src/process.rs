@@ -17,6 +17,7 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
+use crate::archive_reads::ArchiveReads;
 use crate::cluster::ClusterView;
 use crate::layout::{ServerMetadata, open_data_directory};
 use crate::memory::{LARGE_BLOCK_BYTES, MemoryBudget};
@@ -140,12 +141,14 @@ async fn serve_until_signal(
 }
 
 async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
+    let mut archive_reads = ArchiveReads::default();
     loop {
         let incoming = listener.accept().await;
         match incoming.endpoint {
             Endpoint::Worker(id) => {
                 server.workers[usize::from(id.index)].send_connection(incoming).await
             }
+            Endpoint::ArchiveReader(id) => archive_reads.serve(&server, id, incoming),
             _ => cluster::serve_relay(&server, incoming).await,
         }
     }

@@ -65,7 +65,9 @@ impl Connector {
         let handshake = Box::pin(async {
             let peer_kind = match endpoint {
                 Endpoint::LogReplica(_) => PeerKind::LogReplicas,
-                Endpoint::Worker(_) | Endpoint::Relay(_) => PeerKind::PageServers,
+                Endpoint::Worker(_) | Endpoint::ArchiveReader(_) | Endpoint::Relay(_) => {
+                    PeerKind::PageServers
+                }
                 Endpoint::Subscriber(_) => PeerKind::Clients,
             };
             let stream = self.open_stream(address, endpoint).await?;

@@ -34,7 +34,8 @@ impl Listener {
         let endpoints = match node {
             NodeId::LogReplica(id) => vec![Endpoint::LogReplica(id)],
             NodeId::PageServer(server) => (0..node_config.worker_count)
-                .map(|index| Endpoint::Worker(WorkerId { server, index }))
+                .map(|index| WorkerId { server, index })
+                .flat_map(|id| [Endpoint::Worker(id), Endpoint::ArchiveReader(id)])
                 .chain([Endpoint::Relay(server)])
                 .collect(),
         };

@@ -34,6 +34,8 @@ pub enum Endpoint {
     LogReplica(ReplicaId),
     /// One worker of a page server.
     Worker(WorkerId),
+    /// The part of a page server that reads one worker's shards from the archive.
+    ArchiveReader(WorkerId),
     /// The part of a page server that passes the log on to other servers.
     Relay(ServerId),
     /// A client that forwards a feed, by its member id.
@@ -45,6 +47,7 @@ impl fmt::Display for Endpoint {
         match self {
             Self::LogReplica(id) => NodeId::LogReplica(*id).fmt(formatter),
             Self::Worker(id) => id.fmt(formatter),
+            Self::ArchiveReader(id) => write!(formatter, "archive reader of {id}"),
             Self::Relay(id) => write!(formatter, "relay of {}", NodeId::PageServer(*id)),
             Self::Subscriber(id) => write!(formatter, "subscriber {id}"),
         }
@@ -56,7 +59,7 @@ impl Endpoint {
     pub fn get_node(self) -> Option<NodeId> {
         match self {
             Self::LogReplica(id) => Some(NodeId::LogReplica(id)),
-            Self::Worker(id) => Some(NodeId::PageServer(id.server)),
+            Self::Worker(id) | Self::ArchiveReader(id) => Some(NodeId::PageServer(id.server)),
             Self::Relay(id) => Some(NodeId::PageServer(id)),
             Self::Subscriber(_) => None,
         }
@@ -96,6 +99,7 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
         Endpoint::Worker(worker) => (2, worker.index, worker.server.0),
         Endpoint::Relay(server) => (3, 0, server.0),
         Endpoint::Subscriber(id) => (4, 0, id),
+        Endpoint::ArchiveReader(worker) => (5, worker.index, worker.server.0),
     };
     output.put_slice(MAGIC);
     let reserve_flag = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
@@ -136,6 +140,7 @@ pub(crate) fn decode_preamble(preamble: &[u8; PREAMBLE_BYTES]) -> Result<Preambl
         (2, index, id) => Endpoint::Worker(WorkerId { server: ServerId(id), index }),
         (3, _, id) => Endpoint::Relay(ServerId(id)),
         (4, _, id) => Endpoint::Subscriber(id),
+        (5, index, id) => Endpoint::ArchiveReader(WorkerId { server: ServerId(id), index }),
         (kind, ..) => return Err(format!("endpoint kind {kind} is unknown")),
     };
     let peer_kind = match (flagged_version & !RESERVE_FLAG) >> PEER_KIND_SHIFT {

@@ -13,9 +13,10 @@ use surgepage_protocol::control::page_server::GetFileSize;
 use tokio::time::{sleep, timeout};
 
 use super::{Read, ReadOptions};
+use crate::channel::Channel;
 use crate::client::retry_until_timeout;
 use crate::machines::{REPLY_TIMEOUT, RoundFailure};
-use crate::routing::Routes;
+use crate::routing::{Routes, Worker};
 use crate::{Client, ClientError};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,7 +44,7 @@ impl Read<'_> {
             let request = GetFileSize { file, position, epoch, shard_map_version: routes.version };
             let reply_timeout = client.shared.config.position_wait_timeout + REPLY_TIMEOUT;
             let result = tokio::select! {
-                result = query_workers(&routes, request, reply_timeout) => result,
+                result = self.query_sizes(&routes, request, reply_timeout) => result,
                 () = self.wait_for_newer_routes(&routes, reply_timeout) => {
                     Err(ServiceError::unavailable("a shard's copies did not answer").into())
                 }
@@ -57,6 +58,21 @@ impl Read<'_> {
             error => error,
         })?;
         self.check_file_copies([file]).await.map(|()| block_count)
+    }
+
+    /// Asks the stores, and then the archive readers if a shard needs that.
+    async fn query_sizes(
+        &self,
+        routes: &Routes,
+        request: GetFileSize,
+        reply_timeout: Duration,
+    ) -> Result<u64, ClientError> {
+        match query_workers(routes, |worker| &worker.channel, request, reply_timeout).await {
+            Err(error) if self.should_read_archive(&error) => {
+                query_workers(routes, |worker| &worker.archive_channel, request, self.timeout).await
+            }
+            result => result,
+        }
     }
 
     /// Polls the shard map after `delay`, and returns once another one has replaced `routes`.
@@ -74,12 +90,13 @@ impl Read<'_> {
 /// error is permanent only if every copy of some shard has given a permanent one.
 async fn query_workers(
     routes: &Routes,
+    get_channel: fn(&Worker) -> &Arc<Channel>,
     request: GetFileSize,
     reply_timeout: Duration,
 ) -> Result<u64, ClientError> {
     let mut replies = FuturesUnordered::new();
     for worker in routes.workers.values() {
-        replies.push(async move { (worker.id, worker.channel.call(&request).await) });
+        replies.push(async move { (worker.id, get_channel(worker).call(&request).await) });
     }
     let mut unanswered_sets = routes.copy_sets.iter().peekable();
     let mut answered_workers = HashSet::new();

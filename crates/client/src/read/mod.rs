@@ -1,6 +1,7 @@
 //! Page reads: grouping pages by their copies, and retrying until the timeout.
 
 mod admission;
+mod archive;
 mod file_copy;
 mod file_size;
 mod probe;
@@ -61,11 +62,14 @@ struct Read<'a> {
     epoch: AtomicU64,
     /// Whether the requests of the current attempt have named more than one epoch.
     has_mixed_epochs: AtomicBool,
+    /// Such a read is left out of the client's latency.
+    has_read_archive: AtomicBool,
 }
 
 impl Client {
     /// Returns the page with exactly the saved records up to `position` applied, or `None` if the
-    /// page is unwritten or truncated there.
+    /// page is unwritten or truncated there. A position before `history` is read from the archive,
+    /// which takes longer.
     ///
     /// The result shares a receive buffer of up to 512 KiB. Copy a page that is kept for long.
     pub async fn get_page(
@@ -152,6 +156,7 @@ impl<'a> Read<'a> {
             page_count,
             epoch: ANY_EPOCH.into(),
             has_mixed_epochs: false.into(),
+            has_read_archive: false.into(),
         }
     }
 
@@ -258,7 +263,7 @@ impl<'a> Read<'a> {
             Err(error) if error.is_retryable() => counters.failed_reads.fetch_add(1, Relaxed),
             Err(_) => return result,
         };
-        if self.page_count == 1 {
+        if self.page_count == 1 && !self.has_read_archive.load(Relaxed) {
             counters.read_latency.record_latency(start_time.elapsed());
         }
         result
@@ -304,7 +309,13 @@ impl<'a> Read<'a> {
         loop {
             let routes = self.client.wait_for_routes(self.timeout).await?;
             self.client.wait_for_epoch(self.start_time, self.timeout).await?;
-            let result = self.run_round(&routes, slots, round_start, last_error.is_some()).await;
+            let result = match self
+                .run_round(&routes, slots, round_start, last_error.is_some())
+                .await
+            {
+                Ok(()) => Ok(()),
+                Err(failure) => Box::pin(self.continue_in_archive(&routes, slots, failure)).await,
+            };
             if let Some(budget) = retry_budget.take()
                 && !matches!(result, Err(RoundFailure { is_retryable: true, .. }))
             {

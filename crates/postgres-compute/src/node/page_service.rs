@@ -178,9 +178,11 @@ impl PageReader {
         // A page that a primary has evicted is the same at every later position. The delayed one is
         // inside the history, and rarely makes a page server wait.
         let mut position = position.max(Position(self.state.delayed_position.load(Relaxed)));
+        let is_primary = self.state.context.flusher.get_saved_position().is_some();
+        let client = if is_primary { &self.client.without_old_positions() } else { &self.client };
         loop {
             match (
-                self.client.get_pages_with_options(&page_ids, position, options).await,
+                client.get_pages_with_options(&page_ids, position, options).await,
                 self.state.context.flusher.get_saved_position(),
             ) {
                 (Err(ClientError::Service(ServiceError::TooOld { .. })), Some(saved))

@@ -1,5 +1,7 @@
 //! `surgepage archive`.
 
+use std::time::SystemTime;
+
 use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
 use surgepage_client::{Client, Position};
@@ -7,6 +9,7 @@ use surgepage_postgres_compute::RestoredDatabase;
 
 use super::log::find_surviving_log_start;
 use crate::arguments::{ClientArguments, OutputArguments};
+use crate::position_arguments::{find_position_at, parse_time_or_utc};
 use crate::transfer::has_atomic_batches;
 
 /// Show what the archive can restore, or replace a lost archive
@@ -26,9 +29,9 @@ enum Action {
     #[command(after_help = "Example:\n  \
         surgepage archive position 2027-01-31T22:15:00Z --cluster cluster.toml")]
     Position {
-        /// A time in UTC, by the object store's clock
-        #[arg(value_parser = parse_utc_time)]
-        time: humantime::Timestamp,
+        /// A time by the log replicas' clocks. Without a UTC offset, it is in UTC
+        #[arg(value_parser = parse_time_or_utc)]
+        time: SystemTime,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -68,18 +71,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             common.output.print(&range, format_range)
         }
         Action::Position { time, .. } => {
-            let archive = Archive::open_read_only(config).await?;
-            let position = archive.find_position_at(time.into()).await?;
-            let position =
-                position.with_context(|| format!("the archive holds no log from before {time}"))?;
-            // The command also works without certificates, and with the cluster gone.
-            if position == archive.find_last_segment_end().await?
-                && let Ok(client) = common.client.create_client()
-            {
-                check_uploads(&client, position).await?;
-            }
-            let position = RestoredDatabase::find_newest_position(config, position).await?;
-            common.output.print(&position, ToString::to_string)
+            common.output.print(&find_position_at(config, time).await?, ToString::to_string)
         }
         Action::Create(_) => {
             let start = find_retained_log_start(&common.client.create_client()?).await?;
@@ -92,29 +84,6 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             })
         }
     }
-}
-
-/// Fails if a replica cannot upload its log after `archived`. The archive cannot record that yet.
-async fn check_uploads(client: &Client, archived: Position) -> anyhow::Result<()> {
-    let replicas = client.get_cluster_status().await.log_replicas;
-    for replica in replicas.into_iter().filter_map(|node| node.status) {
-        if let Some(error) = replica.archive.and_then(|archive| archive.error)
-            && replica.saved > archived
-        {
-            anyhow::bail!(
-                "the position at that time is unknown, because uploads are failing after position \
-                 {archived}: {error}"
-            );
-        }
-    }
-    Ok(())
-}
-
-fn parse_utc_time(text: &str) -> anyhow::Result<humantime::Timestamp> {
-    // After a fraction of a second, the library ignores the offset's value.
-    let is_utc = !text.contains('+') || text.ends_with("+00:00");
-    anyhow::ensure!(is_utc, "expected a time in UTC, which ends with Z or +00:00");
-    Ok(text.parse()?)
 }
 
 /// Returns the oldest position of the replicas' logs. They may trim everything before the start of

@@ -7,28 +7,31 @@ use anyhow::{Context, ensure};
 use futures_util::TryFutureExt;
 use serde_json::json;
 use surgepage_client::{ClientError, ReadOptions, ServiceError};
-use surgepage_format::{PageId, Position};
+use surgepage_format::PageId;
 
 use super::postgres::relation::RelationArguments;
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
+use crate::position_arguments::PositionArguments;
 
 const BYTES_PER_LINE: usize = 16;
 
 /// Read a page exactly as of a log position
+///
+/// The default is the end of the saved log. Any position inside the archive's retention is readable.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   surgepage get-page --cluster dev/cluster.toml --page 1:0
-  surgepage get-page --cluster dev/cluster.toml --page 1:0 --position 30 --output page.bin")]
+  surgepage get-page --cluster dev/cluster.toml --page 1:0 --position 30 --output page.bin
+  surgepage get-page --cluster dev/cluster.toml --page 1:0 --at '2027-01-31 22:15:00+01'")]
 pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
     /// The page's file id and block number
     #[arg(long, value_name = "FILE:BLOCK", required_unless_present = "relation")]
     page: Option<PageId>,
-    /// The log position [default: the end of the saved log]
-    #[arg(long)]
-    position: Option<Position>,
+    #[command(flatten)]
+    position: PositionArguments,
     /// Write the page's 8,192 bytes here instead of printing them; - is standard output
     #[arg(long = "output", value_name = "FILE", conflicts_with = "json")]
     output_path: Option<PathBuf>,
@@ -48,7 +51,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         UsageError(format!("--relation needs record_format \"postgres\", not {format:?}"))
     );
     let page_id = arguments.page.or(relation_page_id).context("no page is named")?;
-    let requested_position = arguments.position.or(arguments.relation.lsn.map(|lsn| lsn.0));
+    let requested_position = arguments.position.find_position(client.get_config()).await?;
+    let requested_position = requested_position.or(arguments.relation.lsn.map(|lsn| lsn.0));
     let read_page =
         |position| client.get_page(page_id, position).map_ok(move |page| (position, page));
     let (position, page) = match requested_position {

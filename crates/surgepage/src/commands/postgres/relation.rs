@@ -17,7 +17,7 @@ pub struct RelationArguments {
     #[arg(long, requires = "relation", conflicts_with = "page")]
     block: Option<u32>,
     /// The position as an LSN, such as 16/B374D848
-    #[arg(long, conflicts_with = "position")]
+    #[arg(long, conflicts_with = "position_or_time")]
     pub lsn: Option<Lsn>,
 }
 

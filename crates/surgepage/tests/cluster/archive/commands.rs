@@ -1,6 +1,7 @@
 //! Unusual and damaged inputs of `import`, `export`, `restore` and `archive`.
 
 use std::fs;
+use std::time::SystemTime;
 
 use surgepage_archive::{Archive, LogUploader, SnapshotWriter};
 use surgepage_client::{ClientError, ClusterConfig, Position};
@@ -156,11 +157,13 @@ async fn restore_and_export_refuse_a_position_inside_a_batch() {
 }
 
 #[tokio::test]
-async fn time_with_a_utc_offset_is_refused() {
-    let (cluster, _) = start_with_history(1000).await;
-    let find_position = |time| cluster.run_command(&["archive", "position", time]);
-    find_position("2999-01-01T00:00:00.5+00:00").expect_success();
-    find_position("2999-01-01T00:00:00.5+02:00").expect_error(2, "UTC");
+async fn utc_offset_of_a_time_counts() {
+    let (cluster, history) = start_with_history(1000).await;
+    let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+    let find_position =
+        |offset| cluster.run_command(&["archive", "position", &now.replace('Z', offset)]);
+    assert_eq!(find_position("+00:00").expect_success().trim(), history.end.to_string());
+    find_position("+02").expect_error(1, "no log from before");
 }
 
 #[tokio::test]

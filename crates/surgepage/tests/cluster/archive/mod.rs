@@ -2,6 +2,7 @@
 
 mod commands;
 mod late_segments;
+mod old_positions;
 mod outages;
 mod ownership;
 mod unverified_snapshots;
