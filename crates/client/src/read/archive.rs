@@ -16,22 +16,24 @@ use surgepage_protocol::{DecodeError, ServiceError};
 use tokio::time::{sleep, timeout_at};
 
 use super::Read;
-use crate::ClientError;
 use crate::machines::{PageSlot, RoundFailure};
 use crate::routing::{Routes, Worker};
+use crate::{Client, ClientError};
 
 /// After this long without an answer, the next copy is asked too.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
 
-impl Read<'_> {
+impl Client {
     /// Returns whether the archive may have what the stores have refused with `error`.
     pub(super) fn should_read_archive(&self, error: &ClientError) -> bool {
         let ClientError::Service(error) = error else { return false };
         error.needs_archive()
-            && !self.client.shared.config.no_archive
-            && (self.client.reads_old_positions || error.is_retryable())
+            && !self.shared.config.no_archive
+            && (self.reads_old_positions || error.is_retryable())
     }
+}
 
+impl Read<'_> {
     /// Repeats a round that has ended with `failure` at the archive readers, if they can help.
     pub(super) async fn continue_in_archive(
         &self,
@@ -39,7 +41,7 @@ impl Read<'_> {
         slots: &mut [PageSlot],
         failure: RoundFailure,
     ) -> Result<(), RoundFailure> {
-        if !failure.error.as_ref().is_some_and(|error| self.should_read_archive(error)) {
+        if !failure.error.as_ref().is_some_and(|error| self.client.should_read_archive(error)) {
             return Err(failure);
         }
         self.has_read_archive.store(true, Relaxed);

@@ -21,6 +21,9 @@ use crate::{Client, ClientError};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Once a copy has referred to the archive, a silent copy is awaited only this long.
+const ARCHIVE_FALLBACK_DELAY: Duration = Duration::from_millis(100);
+
 impl Client {
     /// Returns 1 + the highest written block of `file` at `position`, or 0 if it has none.
     pub async fn get_file_size(
@@ -67,9 +70,19 @@ impl Read<'_> {
         request: GetFileSize,
         reply_timeout: Duration,
     ) -> Result<u64, ClientError> {
-        match query_workers(routes, |worker| &worker.channel, request, reply_timeout).await {
-            Err(error) if self.should_read_archive(&error) => {
-                query_workers(routes, |worker| &worker.archive_channel, request, self.timeout).await
+        let needs_archive = |error: &ClientError| self.client.should_read_archive(error);
+        match query_workers(routes, |worker| &worker.channel, request, reply_timeout, needs_archive)
+            .await
+        {
+            Err(error) if needs_archive(&error) => {
+                query_workers(
+                    routes,
+                    |worker| &worker.archive_channel,
+                    request,
+                    self.timeout,
+                    |_| false,
+                )
+                .await
             }
             result => result,
         }
@@ -93,7 +106,9 @@ async fn query_workers(
     get_channel: fn(&Worker) -> &Arc<Channel>,
     request: GetFileSize,
     reply_timeout: Duration,
+    needs_archive: impl Fn(&ClientError) -> bool,
 ) -> Result<u64, ClientError> {
+    let mut archive_error = None;
     let mut replies = FuturesUnordered::new();
     for worker in routes.workers.values() {
         replies.push(async move { (worker.id, get_channel(worker).call(&request).await) });
@@ -106,11 +121,14 @@ async fn query_workers(
     loop {
         // A worker that failed is asked again, instead of waiting for a silent copy of its shards.
         let has_failure = failure.error.is_some() || !permanent_errors.is_empty();
-        let limit = if has_failure { reply_timeout } else { Duration::MAX };
+        let mut limit = if has_failure { reply_timeout } else { Duration::MAX };
+        if archive_error.is_some() {
+            limit = ARCHIVE_FALLBACK_DELAY;
+        }
         let (worker_id, reply) = match timeout(limit, replies.next()).await {
             Ok(Some(reply)) => reply,
             Ok(None) => break,
-            Err(_) => return Err(ClientError::Timeout { timeout: limit }),
+            Err(_) => return Err(archive_error.unwrap_or(ClientError::Timeout { timeout: limit })),
         };
         match reply {
             Err(error @ ClientError::Service(ServiceError::WrongServer { shard_map_version }))
@@ -119,6 +137,10 @@ async fn query_workers(
                 return Err(error);
             }
             Ok(worker_block_count) => block_count = worker_block_count.max(block_count),
+            Err(error) if needs_archive(&error) => {
+                archive_error = Some(error);
+                continue;
+            }
             // Another node may have taken the address of a server that moved.
             Err(error @ ClientError::Handshake { .. }) => {
                 failure.merge_error(ServiceError::unavailable(error).into());
@@ -145,6 +167,7 @@ async fn query_workers(
     let lost_set = routes.copy_sets.iter().find(|set| {
         !set.is_empty() && set.iter().all(|worker| permanent_errors.contains_key(&worker.id))
     });
-    let error = lost_set.and_then(|set| permanent_errors.remove(&set[0].id)).or(failure.error);
+    let lost_error = lost_set.and_then(|set| permanent_errors.remove(&set[0].id));
+    let error = archive_error.or(lost_error).or(failure.error);
     Err(error.unwrap_or(ServiceError::unavailable("a shard has no serving copy").into()))
 }
