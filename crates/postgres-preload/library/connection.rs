@@ -6,10 +6,14 @@ use std::sync::OnceLock;
 use crate::missing_database;
 use crate::postgres::Opaque;
 
+const STATUS_OK: c_int = 0;
+
 type AuthenticationHook = Option<unsafe extern "C" fn(Opaque, c_int)>;
 
 unsafe extern "C" {
     static mut ClientAuthentication_hook: AuthenticationHook;
+    static am_walsender: bool;
+    static am_db_walsender: bool;
 }
 
 static PREVIOUS_HOOK: OnceLock<AuthenticationHook> = OnceLock::new();
@@ -26,4 +30,8 @@ unsafe extern "C" fn prepare_connection(port: Opaque, status: c_int) {
         unsafe { previous_hook(port, status) };
     }
     missing_database::explain_connection_failure();
+    // SAFETY: the variables are constant after the startup packet.
+    if status == STATUS_OK && unsafe { am_walsender && !am_db_walsender } {
+        crate::full_page_writes::prepare_connection();
+    }
 }

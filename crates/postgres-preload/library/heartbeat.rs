@@ -24,14 +24,15 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
         let replayed = postgres::GetXLogReplayRecPtr(None);
         if phase == ServerPhase::Primary {
             if !std::mem::replace(&mut was_primary, true) {
-                crate::backup::log_disabled_full_page_writes();
                 crate::restored_pages::log_restored_pages();
                 crate::takeover_repair::log_repaired_pages();
             }
+            crate::full_page_writes::update_images();
             postgres::XLogFlush(postgres::get_inserted_wal_end());
         }
         if phase == ServerPhase::Standby {
             crate::replay_delay::apply_pending_promotion();
+            crate::full_page_writes::report_demand();
         }
         let redo_start = postgres::GetRedoRecPtr();
         let retained_start =

@@ -60,6 +60,7 @@ declare_originals! {
     pwrite(descriptor: c_int, buffer: *const u8, length: usize, offset: i64) -> isize;
     preadv(descriptor: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
     pwritev(descriptor: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
+    recv(socket: c_int, buffer: *mut u8, length: usize, flags: c_int) -> isize;
     ftruncate(descriptor: c_int, length: i64) -> c_int;
     posix_fallocate(descriptor: c_int, offset: i64, length: i64) -> c_int;
     posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice: c_int) -> c_int;

@@ -52,4 +52,5 @@ unsafe extern "C" fn initialize_memory() {
     };
     state.read_position.store(get_catch_up_end().unwrap_or_default(), SeqCst);
     assert!(STATE.set(state).is_ok(), "a compute node cannot restart in its old data directory");
+    crate::full_page_writes::initialize_state();
 }

@@ -166,6 +166,7 @@ unsafe extern "C" {
     pub static mut ConfigReloadPending: c_int;
     pub static mut MainLWLockArray: *mut PaddedLock;
     pub static mut MyBackendType: c_int;
+    static mut MyDatabaseId: u32;
     pub static mut MyLatch: Opaque;
     pub static mut PostmasterPid: c_int;
     pub static mut PrimaryConnInfo: *const c_char;
@@ -188,6 +189,7 @@ unsafe extern "C" {
     pub safe fn HotStandbyActive() -> bool;
     pub safe fn ReadNextFullTransactionId() -> u64;
     pub safe fn RecoveryInProgress() -> bool;
+    safe fn RequestCheckpoint(flags: c_int);
     pub safe fn TransactionIdDidAbort(xid: u32) -> bool;
     pub safe fn TransactionIdDidCommit(xid: u32) -> bool;
     pub safe fn TransactionIdIsInProgress(xid: u32) -> bool;
@@ -263,6 +265,25 @@ pub fn is_io_worker() -> bool {
     const IO_WORKER_BACKEND: c_int = 12;
     // SAFETY: the variable is constant after the process has started.
     unsafe { MyBackendType == IO_WORKER_BACKEND }
+}
+
+/// Returns whether this process runs the statements of an authenticated client.
+pub fn has_client_session() -> bool {
+    const CLIENT_BACKEND: c_int = 1;
+    // SAFETY: the variables are private to this single-threaded process.
+    unsafe { MyBackendType == CLIENT_BACKEND && MyDatabaseId != 0 }
+}
+
+/// Returns whether the node, which has opened, replays no further WAL.
+pub fn is_at_fixed_position() -> bool {
+    // SAFETY: the setting is a C string that is private to this process.
+    RecoveryInProgress() && unsafe { *PrimaryConnInfo == 0 }
+}
+
+/// Starts a checkpoint or a restartpoint, or ends the pauses of the running one.
+pub fn request_checkpoint() {
+    const CHECKPOINT_IMMEDIATE: c_int = 0x4;
+    RequestCheckpoint(CHECKPOINT_IMMEDIATE);
 }
 
 /// Returns the end of the last inserted record. `GetXLogInsertEndRecPtr` exists only since 18.4.

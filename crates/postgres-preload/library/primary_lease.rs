@@ -76,6 +76,7 @@ extern "C" fn check_commit(event: c_int, _argument: Opaque) {
 /// Returns once the node may answer a statement. Even one that names no relation can read some,
 /// through a function.
 pub fn wait_for_lease() {
+    crate::read_consistency::check_statement();
     crate::takeover_repair::wait_for_logged_repairs();
     while !postgres::RecoveryInProgress() && !confirm_lease() {
         std::thread::sleep(PRIMARY_LEASE);

@@ -27,7 +27,7 @@ use crate::postgres::{
 use crate::replay_delay::{limit_capacity_settings, register_startup_process};
 use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::visibility_map::{clears_map_bits, get_map_tag};
-use crate::{subtransactions, takeover_repair};
+use crate::{full_page_writes, subtransactions, takeover_repair};
 
 // Record types, as the resource manager's id and the high bits of `xl_info`.
 const SHUTDOWN_CHECKPOINT: (u8, u8) = (0, 0x00);
@@ -139,6 +139,9 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
     unsafe {
         if adapt_record(kind, (*record).transaction_id, (*record).main_data) {
             STOCK_REDO.get().expect("the hook is installed")[usize::from(kind.0)](reader);
+        }
+        if kind.0 == XLOG_SWITCH.0 {
+            full_page_writes::record_redo(kind, (*record).main_data, end);
         }
         if kind == SMGR_TRUNCATE && is_catching_up {
             drop_visibility_map_buffers((*record).main_data.add(4).cast::<Locator>().read());

@@ -84,6 +84,7 @@ unsafe extern "C" fn check_object_access(
     const OAT_FUNCTION_EXECUTE: c_int = 4;
     const PG_BACKUP_START: u32 = 2172;
     const PG_PROMOTE: u32 = 3436;
+    const PG_CREATE_PHYSICAL_REPLICATION_SLOT: u32 = 3779;
     let refusal = match (access, object_id) {
         (OAT_FUNCTION_EXECUTE, PG_BACKUP_START) => {
             Some("pg_backup_start(): a copy of the node's files has no pages; use pg_basebackup")
@@ -98,6 +99,9 @@ unsafe extern "C" fn check_object_access(
     }
     if (access, class_id) == (OAT_POST_CREATE, DATABASE_RELATION_ID) {
         page_images::record_database_creation(object_id);
+    }
+    if (access, object_id) == (OAT_FUNCTION_EXECUTE, PG_CREATE_PHYSICAL_REPLICATION_SLOT) {
+        crate::full_page_writes::wait_for_images();
     }
     if access == OAT_FUNCTION_EXECUTE {
         primary_lease::check_function_call(object_id);

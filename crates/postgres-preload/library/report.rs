@@ -21,19 +21,25 @@ pub unsafe fn convert_text<'a>(text: *const c_char) -> &'a str {
 
 /// Does not return. In the postmaster, the error stops the server.
 pub fn raise_error(reason: String) {
-    report_message(postgres::ERROR, reason);
+    report_message(postgres::ERROR, ERRCODE_FEATURE_NOT_SUPPORTED, reason);
+}
+
+/// Like [`raise_error`], with the SQLSTATE `code`.
+pub fn raise_error_with_code(code: &[u8; 5], reason: String) {
+    let code = code.iter().rfold(0, |code, digit| code << 6 | c_int::from(digit - b'0'));
+    report_message(postgres::ERROR, code, reason);
 }
 
 pub fn log_warning(message: String) {
-    report_message(WARNING, message);
+    report_message(WARNING, ERRCODE_FEATURE_NOT_SUPPORTED, message);
 }
 
-fn report_message(level: c_int, message: String) {
+fn report_message(level: c_int, code: c_int, message: String) {
     // SAFETY: this is the expansion of `ereport`. PostgreSQL copies the text, which is freed
     // before `errfinish` jumps out of this frame.
     unsafe {
         if postgres::errstart(level, null()) {
-            postgres::errcode(ERRCODE_FEATURE_NOT_SUPPORTED);
+            postgres::errcode(code);
             postgres::errmsg_internal(c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr());
             drop(message);
             postgres::errfinish(c"surgepage".as_ptr(), 0, c"report_message".as_ptr());

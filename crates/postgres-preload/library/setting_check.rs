@@ -99,6 +99,13 @@ pub fn get_setting(name: &CStr) -> &str {
     unsafe { convert_text(postgres::GetConfigOption(name.as_ptr(), true, false)) }
 }
 
+/// Returns whether nothing has set the setting `name`.
+pub fn has_default_value(name: &CStr) -> bool {
+    const PGC_S_DEFAULT: c_int = 0;
+    // SAFETY: the record is private to this process, and lasts as long.
+    unsafe { (*find_record(name)).source == PGC_S_DEFAULT }
+}
+
 pub fn find_record(name: &CStr) -> *mut SettingRecord {
     // SAFETY: `name` is a C string. An unknown name raises an error.
     unsafe { find_option(name.as_ptr(), false, false, postgres::ERROR) }

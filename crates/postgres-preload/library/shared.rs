@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 
 use crate::descriptor::Segment;
 use crate::file_lengths::LengthTable;
+use crate::full_page_writes::ImageState;
 use crate::message::CATCH_UP_END_VARIABLE;
 use crate::postgres::{self, LockMode, PaddedLock};
 
@@ -53,6 +54,7 @@ pub struct SharedState {
     pub polling_backend_count: AtomicU32,
     /// When backends may poll again, in nanoseconds since the postmaster started.
     pub polling_resume_time: AtomicU64,
+    pub images: ImageState,
     pub length_table: LengthTable,
     /// The largest LSN of any discarded page that hashes to each slot.
     discarded_lsns: [AtomicU64; DISCARDED_LSN_SLOT_COUNT],

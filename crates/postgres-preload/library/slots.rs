@@ -41,7 +41,6 @@ unsafe extern "C" {
     safe fn GetCurrentStatementStartTimestamp() -> i64;
     fn LWLockConditionalAcquire(lock: *mut PaddedLock, mode: LockMode) -> bool;
     fn LWLockHeldByMe(lock: *mut PaddedLock) -> bool;
-    safe fn RequestCheckpoint(flags: c_int);
     fn ReplicationSlotCreate(
         name: *const c_char,
         is_logical: bool,
@@ -136,6 +135,16 @@ pub fn save_standby_feedback() {
     NEXT_CHECK_TIME.set(Some(Instant::now() + delay));
 }
 
+/// Returns whether a physical slot exists from which a consumer can resume.
+pub fn has_physical_slot() -> bool {
+    // SAFETY: the array has this many slots, and a slot's spin lock protects these fields.
+    (0..unsafe { max_replication_slots }).any(|index| unsafe {
+        let slot = ReplicationSlotCtl.add(index as usize);
+        let state = run_with_spin_lock(slot, || (*slot).is_in_use.then(|| (*slot).state));
+        state.is_some_and(|state| !state.is_logical() && !state.is_invalidated())
+    })
+}
+
 fn has_unsaved_feedback() -> bool {
     // SAFETY: the array has this many slots, and a slot's spin lock protects these fields.
     let dirty_states = (0..unsafe { max_replication_slots }).filter_map(|index| unsafe {
@@ -174,7 +183,6 @@ pub fn track_restartpoint(directory: &str) {
 /// during a promotion, where any error stops the server.
 pub fn load_primary_slots() {
     const RS_PERSISTENT: c_int = 0;
-    const CHECKPOINT_IMMEDIATE: c_int = 0x4;
     // The postmaster also removes the promotion request, when it starts.
     if !postgres::is_startup_process() {
         return;
@@ -184,8 +192,7 @@ pub fn load_primary_slots() {
     // SAFETY: the lock is in shared memory.
     unsafe {
         if !LWLockConditionalAcquire(lock, LockMode::Exclusive) {
-            // The request ends the pauses of the running restartpoint.
-            RequestCheckpoint(CHECKPOINT_IMMEDIATE);
+            postgres::request_checkpoint();
             postgres::LWLockAcquire(lock, LockMode::Exclusive);
         }
     }

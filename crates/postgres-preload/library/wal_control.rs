@@ -2,15 +2,17 @@
 
 use std::ffi::c_int;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crate::postgres;
 
 /// `XLogCtlData`. PostgreSQL accesses each of these fields with one aligned load or store.
 #[repr(C)]
 struct WalControl {
-    _insertion_and_requests: [AtomicU64; 28],
+    _insert_positions: [AtomicU64; 20],
+    full_page_writes: AtomicBool,
+    _locks_and_requests: [AtomicU64; 7],
     oldest_slot_position: AtomicU64,
     last_removed_segment: AtomicU64,
 }
@@ -44,6 +46,11 @@ pub unsafe fn attach_wal_control() {
 
 fn get_wal_control() -> &'static WalControl {
     WAL_CONTROL.get().expect("shared memory exists")
+}
+
+/// Returns whether a primary writes full-page images even without a running backup.
+pub fn are_full_page_writes_on() -> bool {
+    get_wal_control().full_page_writes.load(SeqCst)
 }
 
 /// Returns the oldest position that recovery, a slot or `wal_keep_size` needs.

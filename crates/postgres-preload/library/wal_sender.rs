@@ -65,6 +65,7 @@ unsafe extern "C" fn queue_message(tag: c_char, body: *const u8, length: usize) 
         if tag as u8 == b'd' && length > HEADER_BYTES && *body == b'w' && !slots::is_decoding() {
             let start = u64::from_be_bytes(*body.add(1).cast());
             check_wal_start(start);
+            crate::full_page_writes::check_stream_position(start);
             if start + (length - HEADER_BYTES) as u64
                 > get_shared_state().saved_position.load(SeqCst)
                 && !postgres::RecoveryInProgress()

@@ -174,6 +174,17 @@ pub enum Request {
     },
     /// Waits for an SLRU segment, or for a whole directory, that the start has left out.
     FetchSlruSegments(SlruPath),
+    /// The reply's value is the end of a whole record, at or after every commit that is saved.
+    GetSavedWalEnd,
+    /// The reply's value is the position of the import or the restore that began the log.
+    GetLogStart,
+    /// A read node tells the primary whether it needs full-page images.
+    ReportImageDemand {
+        /// Whether it does.
+        has_demand: bool,
+    },
+    /// On a primary, the reply's value is 1 if a read node needs them. It fails if that is unknown.
+    GetImageDemand,
 }
 
 impl Request {
@@ -206,6 +217,10 @@ impl Request {
             }
             Self::SaveFiles { change } => [4, change as u64, 0, 0, 0, 0, 0, 0],
             Self::FetchWalSegment { start } => [5, start, 0, 0, 0, 0, 0, 0],
+            Self::GetSavedWalEnd => [20, 0, 0, 0, 0, 0, 0, 0],
+            Self::GetLogStart => [21, 0, 0, 0, 0, 0, 0, 0],
+            Self::ReportImageDemand { has_demand } => [22, has_demand.into(), 0, 0, 0, 0, 0, 0],
+            Self::GetImageDemand => [23, 0, 0, 0, 0, 0, 0, 0],
             Self::ConfirmPrimary => [6, 0, 0, 0, 0, 0, 0, 0],
             Self::FetchSlruSegments(SlruPath { directory_index, segment }) => {
                 [7, directory_index as u64, segment.map_or(u64::MAX, u64::from), 0, 0, 0, 0, 0]
@@ -251,6 +266,10 @@ impl Request {
                 Some(Self::SaveFiles { change: *changes.get(change as usize)? })
             }
             [5, start, ..] => Some(Self::FetchWalSegment { start }),
+            [20, ..] => Some(Self::GetSavedWalEnd),
+            [21, ..] => Some(Self::GetLogStart),
+            [22, has_demand, ..] => Some(Self::ReportImageDemand { has_demand: has_demand != 0 }),
+            [23, ..] => Some(Self::GetImageDemand),
             [6, ..] => Some(Self::ConfirmPrimary),
             [7, directory_index, segment, ..] => Some(Self::FetchSlruSegments(SlruPath {
                 directory_index: directory_index as usize,
@@ -274,6 +293,10 @@ mod tests {
             Request::ReadAhead { range, position: 3, ticket: FillTicket(u64::MAX) },
             Request::SaveFiles { change: FileChange::AlterSystem },
             Request::ConfirmPrimary,
+            Request::GetSavedWalEnd,
+            Request::GetLogStart,
+            Request::ReportImageDemand { has_demand: true },
+            Request::GetImageDemand,
             Request::FlushWal { recovery_end: 4, written_end: 5 },
             Request::Heartbeat {
                 replayed: 6,

@@ -37,6 +37,11 @@ impl SlotState {
         self.read_u32(68) == 2
     }
 
+    /// Returns whether the slot has lost its WAL or its rows.
+    pub fn is_invalidated(&self) -> bool {
+        self.read_u32(88) != 0
+    }
+
     /// Returns `xmin` and `catalog_xmin`.
     pub fn get_xmins(&self) -> [u32; 2] {
         [self.read_u32(72), self.read_u32(76)]

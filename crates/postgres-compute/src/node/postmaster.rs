@@ -30,8 +30,7 @@ use crate::error::{ComputeError, Result, refuse};
 
 pub const CONFIG_FILE_NAME: &str = "surgepage.conf";
 
-/// A checkpoint writes almost nothing. `full_page_writes` stays on: page servers do not need it, but
-/// stock standbys and backups do.
+/// A checkpoint writes almost nothing. The library manages `full_page_writes` while it is not set.
 const DEFAULT_SETTINGS: &str = "\
 checkpoint_timeout = 30s
 checkpoint_completion_target = 0

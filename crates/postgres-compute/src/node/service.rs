@@ -13,8 +13,10 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 
+use super::image_demand::DemandExchange;
 use super::listener::{ConnectionPermit, LibraryListener};
 use super::primary_lease::PrimaryLease;
+use super::saved_wal_end::SavedWalEnd;
 use super::{NodeContext, durable_files, wal_history, watch_reader_xmin};
 use crate::error::Result;
 
@@ -101,13 +103,17 @@ async fn receive_request(socket: &mut (impl AsyncRead + Unpin)) -> Option<Reques
 struct Service {
     context: Arc<NodeContext>,
     primary_lease: PrimaryLease,
+    saved_wal_end: SavedWalEnd,
+    image_demand: DemandExchange,
     reader_xmin: OnceCell<watch::Receiver<u64>>,
 }
 
 /// Serves `listener` until a WAL flush or the restoration of an SLRU segment fails.
 pub async fn serve_library(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
-    let (primary_lease, reader_xmin) = Default::default();
-    let service = Arc::new(Service { context, primary_lease, reader_xmin });
+    let (primary_lease, saved_wal_end, reader_xmin) = Default::default();
+    let image_demand = DemandExchange::spawn(context.client.clone());
+    let service =
+        Arc::new(Service { context, primary_lease, saved_wal_end, image_demand, reader_xmin });
     let (listener, mut connections) = (LibraryListener::new(listener), JoinSet::new());
     loop {
         tokio::select! {
@@ -160,6 +166,15 @@ impl Service {
                     durable_files::handle_request(&self.context, change).await
                 }
                 Request::ConfirmPrimary => self.primary_lease.handle_request(&self.context).await,
+                Request::GetSavedWalEnd => self.saved_wal_end.handle_request(&self.context).await,
+                Request::GetLogStart => self.context.store.log_start.0,
+                Request::ReportImageDemand { has_demand } => {
+                    self.image_demand.report_demand(has_demand);
+                    0
+                }
+                Request::GetImageDemand => {
+                    self.image_demand.get_demand().map_or(FAILURE, u64::from)
+                }
                 Request::ReadPages { .. } | Request::ReadAhead { .. } => FAILURE,
             };
             connection.send_reply(value, &[]).await;
