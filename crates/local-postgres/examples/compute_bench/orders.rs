@@ -4,7 +4,8 @@ use anyhow::{Result, ensure};
 use surgepage_local_postgres::LocalDatabase;
 
 use crate::servers::{
-    ServerArguments, print_comparison, start_synchronous_standby, time_action, wait_until_idle,
+    LoadResults, ServerArguments, print_comparison, start_synchronous_standby, time_action,
+    wait_until_idle,
 };
 
 const CONSISTENCY_CHECK: &str = "select
@@ -63,14 +64,14 @@ pub fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
         let options =
             format!("--no-vacuum --protocol=prepared --client={client_count} --time={seconds}");
         let options: Vec<_> = options.split(' ').chain(["--file", &script_path]).collect();
-        let mut rates = [Vec::new(), Vec::new()];
+        let mut results = LoadResults::default();
         for _ in 0..arguments.repeats {
-            for (endpoint, rates) in endpoints.iter().zip(&mut rates) {
+            for (index, endpoint) in endpoints.iter().enumerate() {
                 wait_until_idle(&stock, &standby)?;
-                rates.push(endpoint.run_pgbench(&options)?.transactions_per_second);
+                results.run_load(index, endpoint, &options)?;
             }
         }
-        print_comparison(&format!("{client_count} clients, tps"), &rates);
+        results.print_results(*client_count);
     }
     for endpoint in endpoints {
         ensure!(endpoint.run_sql(CONSISTENCY_CHECK)? == "t", "the totals are inconsistent");

@@ -59,9 +59,9 @@ pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> 
     ];
     let mut nodes: Vec<_> =
         (0..arguments.nodes).map(|_| database.start_node(&options)).collect::<Result<_, _>>()?;
-    let clients = try_join_all(nodes.iter().map(|node| connect_to(&node.endpoint))).await?;
+    let mut clients = try_join_all(nodes.iter().map(|node| connect_to(&node.endpoint))).await?;
     let primary_client = connect_to(&primary.endpoint).await?;
-    for rate in &arguments.rates {
+    let measure_step = async |label: &str, rate: u32, clients: &[Client]| {
         let options = [
             format!("--file={}", script_path.display()),
             format!("--rate={rate}"),
@@ -73,13 +73,27 @@ pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> 
         let load = tokio::task::spawn_blocking(move || {
             endpoint.run_pgbench(&options.each_ref().map(String::as_str))
         });
-        let (wal_rate, lags) = measure_lags(&primary_client, &clients, arguments.seconds).await?;
+        let (wal_rate, lags) = measure_lags(&primary_client, clients, arguments.seconds).await?;
         load.await??;
-        let [median, p99, max] =
-            [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100].as_millis());
-        println!("WAL {wal_rate:.1} MB/s: lag p50 {median} ms, p99 {p99} ms, max {max} ms");
+        print_percentiles(&format!("{label}WAL {wal_rate:.1} MB/s: lag"), lags);
+        anyhow::Ok(())
+    };
+    measure_latest_reads(&primary_client, &connect_to(&nodes[nodes.len() - 1].endpoint).await?)
+        .await?;
+    for rate in &arguments.rates {
+        measure_step("", *rate, &clients).await?;
     }
-    for _ in 0..3 {
+    // The first two nodes get the log from the replicas, and forward it to all others.
+    if nodes.len() > 2 {
+        nodes[0].send_signal(Signal::SIGSTOP);
+        measure_step("one root paused, ", arguments.rates[0], &clients[1..]).await?;
+        nodes[0].send_signal(Signal::SIGCONT);
+        clients.remove(1);
+        let mut killed_node = nodes.remove(1);
+        killed_node.send_signal(Signal::SIGKILL);
+        measure_step("one root killed, ", arguments.rates[0], &clients).await?;
+    }
+    for _ in (0..3).filter(|_| arguments.backlog > 0) {
         measure_catch_up(&primary.endpoint, &mut nodes, &clients, arguments).await?;
     }
     let query = "select sum(aid::int8 * abalance) from pgbench_accounts where aid <= 100000";
@@ -128,6 +142,40 @@ async fn measure_catch_up(
     Ok(())
 }
 
+fn print_percentiles(label: &str, mut times: Vec<Duration>) {
+    times.sort();
+    let [median, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    println!("{label} p50 {median:.2?}, p99 {p99:.2?}, max {max:.2?}");
+}
+
+/// Times a read on `node` right after each commit, under both values of `read_consistency`.
+async fn measure_latest_reads(primary: &Client, node: &Client) -> Result<()> {
+    const READ_COUNT: usize = 2000;
+    let update =
+        "update pgbench_branches set bbalance = bbalance + 1 where bid = 1 returning bbalance";
+    let (update, query) = (
+        primary.prepare(update).await?,
+        node.prepare("select bbalance from pgbench_branches where bid = 1").await?,
+    );
+    for consistency in ["replica", "latest"] {
+        node.batch_execute(&format!("set surgepage.read_consistency = {consistency}")).await?;
+        let (mut times, mut miss_count) = (Vec::new(), 0);
+        for _ in 0..READ_COUNT {
+            let expected: i32 = primary.query_one(&update, &[]).await?.get(0);
+            let start_time = Instant::now();
+            miss_count +=
+                usize::from(node.query_one(&query, &[]).await?.get::<_, i32>(0) != expected);
+            times.push(start_time.elapsed());
+        }
+        print_percentiles(
+            &format!("{consistency}: {miss_count} of {READ_COUNT} reads miss,"),
+            times,
+        );
+        ensure!(consistency == "replica" || miss_count == 0, "a read has missed a commit");
+    }
+    Ok(())
+}
+
 async fn connect_to(endpoint: &Endpoint) -> Result<Client> {
     let mut config = tokio_postgres::Config::new();
     config.host_path(&endpoint.socket_directory).port(endpoint.port).user("postgres");
@@ -136,7 +184,7 @@ async fn connect_to(endpoint: &Endpoint) -> Result<Client> {
     Ok(client)
 }
 
-/// Returns the WAL rate in MB/s, and the sorted lags of every marker on every node.
+/// Returns the WAL rate in MB/s, and the lags of every marker on every node.
 async fn measure_lags(
     primary: &Client,
     nodes: &[Client],
@@ -161,9 +209,7 @@ async fn measure_lags(
     let followers =
         nodes.iter().zip(receivers).map(|(node, markers)| follow_markers(node, markers));
     let (wal_rate, lags) = tokio::try_join!(write_markers, try_join_all(followers))?;
-    let mut lags = lags.concat();
-    lags.sort();
-    Ok((wal_rate, lags))
+    Ok((wal_rate, lags.concat()))
 }
 
 async fn follow_markers(

@@ -5,7 +5,7 @@ use std::fs::File;
 use anyhow::{Result, ensure};
 use rustix::fs::{Advice, fadvise};
 use surgepage_local_postgres::{LocalDatabase, NodeProcess};
-use surgepage_postgres_process::TemporaryServer;
+use surgepage_postgres_process::{Endpoint, TemporaryServer};
 
 #[derive(clap::Args)]
 pub struct ServerArguments {
@@ -72,6 +72,30 @@ pub fn restart_cold(stock: &mut TemporaryServer) -> Result<()> {
 pub fn print_comparison(label: &str, [stock, node]: &[Vec<f64>; 2]) {
     let ratio = node.iter().sum::<f64>() / stock.iter().sum::<f64>();
     println!("{label}: stock {stock:.0?}, surgepage {node:.0?}, ratio {ratio:.2}");
+}
+
+/// The runs of pgbench on stock PostgreSQL and on the compute node.
+#[derive(Default)]
+pub struct LoadResults {
+    rates: [Vec<f64>; 2],
+    wal_bytes: [Vec<f64>; 2],
+}
+
+impl LoadResults {
+    /// Runs pgbench on the server with `index`, and returns its number of transactions.
+    pub fn run_load(&mut self, index: usize, endpoint: &Endpoint, options: &[&str]) -> Result<u64> {
+        let get_wal_end =
+            || anyhow::Ok(endpoint.run_sql("select pg_current_wal_lsn() - '0/0'")?.parse::<f64>()?);
+        let (start, run) = (get_wal_end()?, endpoint.run_pgbench(options)?);
+        self.rates[index].push(run.transactions_per_second);
+        self.wal_bytes[index].push((get_wal_end()? - start) / run.transaction_count as f64);
+        Ok(run.transaction_count)
+    }
+
+    pub fn print_results(&self, client_count: u32) {
+        print_comparison(&format!("{client_count} clients, tps"), &self.rates);
+        print_comparison("  WAL bytes for each transaction", &self.wal_bytes);
+    }
 }
 
 /// Returns the result of `action` and its duration in milliseconds.

@@ -3,9 +3,7 @@
 use anyhow::{Result, ensure};
 use surgepage_local_postgres::LocalDatabase;
 
-use crate::servers::{
-    ServerArguments, print_comparison, start_synchronous_standby, wait_until_idle,
-};
+use crate::servers::{LoadResults, ServerArguments, start_synchronous_standby, wait_until_idle};
 
 /// Alternate read-write pgbench runs with stock PostgreSQL and its synchronous standby
 #[derive(clap::Args)]
@@ -38,15 +36,13 @@ pub fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
             "--no-vacuum --protocol=prepared --client={client_count} --jobs=8 --time={}",
             arguments.seconds
         );
-        let mut rates = [Vec::new(), Vec::new()];
+        let (options, mut results) = (Vec::from_iter(options.split(' ')), LoadResults::default());
         for _ in 0..arguments.repeats {
-            for ((_, endpoint, transaction_count), rates) in servers.iter_mut().zip(&mut rates) {
-                let run = endpoint.run_pgbench(&options.split(' ').collect::<Vec<_>>())?;
-                *transaction_count += run.transaction_count;
-                rates.push(run.transactions_per_second);
+            for (index, (_, endpoint, transaction_count)) in servers.iter_mut().enumerate() {
+                *transaction_count += results.run_load(index, endpoint, &options)?;
             }
         }
-        print_comparison(&format!("{client_count} clients, tps"), &rates);
+        results.print_results(*client_count);
     }
     for (name, endpoint, transaction_count) in servers {
         ensure!(endpoint.verify_pgbench_balances()? == transaction_count, "{name} lost commits");
