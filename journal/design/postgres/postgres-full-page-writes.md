@@ -1,0 +1,41 @@
+# Full-page images on demand
+
+## Problem
+
+Page servers need no images, but [stock standbys and backups do](../../bugs/postgres/bug-pgmove-standby-restart-crashes.md). With them on and a
+checkpoint every 30 s, pgbench wrote 10,184 bytes a transaction instead of 549, and ran at 2,210 transactions a second instead of 3,070.
+
+## When images are on
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How long after a consumer leaves? | Until PostgreSQL removes the WAL segment of that time. A stock primary also refuses a standby without a slot from then on, so plain use meets no new refusal. | A timer: too short for a slow start of a standby, or too long at 350 MB/s. |
+| Where does a consumer wait? | In the authentication hook of a physical replication connection, and before `pg_create_physical_replication_slot`. The primary turns images on, switches the segment, since streams start at its first byte, and starts a checkpoint, since slots and a read node's backups start at one. | Replication commands have no hook. |
+| How does a read node ask? | With a second lease, which outlasts the node by 30 s and shows in `leases list`. | A new replicated field, for one bit. |
+| How does a new primary know? | Images that were on stay on, as if a consumer had just left. The first primary after an import or a restore has no such predecessor. | |
+| What does an explicit `full_page_writes` mean? | What it means on stock, so existing configurations keep their behavior. | |
+
+## Who switches
+
+`UpdateFullPageWrites` copies a process's own setting to shared memory and logs that, and assumes one caller: the checkpointer, at each reload.
+
+| Option | Verdict |
+|---|---|
+| A generated configuration file, and SIGHUP | It would apply the user's unfinished edits. |
+| `runningBackups` | It forces images, but checkpoints still say that they are off, so PostgreSQL refuses a read node's backup. |
+| A hook inside the checkpointer | It runs only during a checkpoint, and must not insert WAL during one kind of them. |
+| **The heartbeat worker** | Chosen. The checkpointer's own value stays `on`, so a reload can only turn images on. The worker turns them off after the next checkpoint has begun, which proves that the checkpointer has finished its change. |
+
+## Refusal
+
+A physical stream gets no WAL from before images were last turned on. `wal_keep_size` and the archive can retain such WAL, and a new
+primary may never replay the record of the change, so that position is also in a file that metadata snapshots keep.
+PostgreSQL's own checks guard a read node's backup.
+
+A read node streams WAL before it replays it. If its lease has expired in a partition and the primary has turned images off, its
+standby gets the WAL without images that the node has received but not replayed, and is refused from then on.
+
+## A wrong test
+
+The first tests looked for `WAL FPI: 0` in a plan. Its inner node always has that line, so they could not see images at all. They now
+read the count of the top node, and assert both states.

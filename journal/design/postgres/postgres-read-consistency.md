@@ -1,0 +1,21 @@
+# Reading the latest commit on a read node
+
+## Problem
+
+35-43% of reads on a read node missed a commit that had just returned, and an application could only poll LSNs itself.
+
+## Where a statement waits
+
+The target is the log's saved position, which the leader confirms with a majority. It involves no primary, so a change of primary cannot
+make it stale. The agent makes one call at a time for all sessions, and uses only a call that began after the request.
+
+| Hook | Verdict |
+|---|---|
+| `ExecutorStart`, with a new snapshot | A table that was just created has already failed the parse, and `REPEATABLE READ` has its snapshot. |
+| `post_parse_analyze` | The same, and a prepared statement skips it. |
+| **`recv` on the client's socket** | Chosen. It precedes everything that a message causes. |
+
+- An error inside `recv` would lose the protocol's state. So a failed wait is recorded, and the hooks that guard a primary's lease raise it.
+- TLS and large messages take several calls. `FIONREAD` before the wait counts the bytes that the wait also covers.
+- `SET ...; SELECT ...` arrives in one message, so the setting's assign hook waits too.
+- PostgreSQL does not export its flag for a recovery conflict, so a session whose own locks block replay ends its wait by a timeout.
