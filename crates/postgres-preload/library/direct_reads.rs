@@ -46,6 +46,7 @@ unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut c_v
         if refuse_direct_read(file_path) {
             return std::ptr::null_mut();
         }
+        crate::full_page_writes::record_reload();
         crate::server_logs::record_opened_file(file_path, CStr::from_ptr(mode));
         libc::fopen(path, mode)
     }

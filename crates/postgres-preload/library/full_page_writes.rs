@@ -10,7 +10,7 @@ use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io::Write;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use crate::agent::send_request;
@@ -31,6 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 unsafe extern "C" {
     static mut fullPageWrites: bool;
+    static mut my_wait_event_info: *mut AtomicU32;
 
     fn XLogBeginInsert();
     fn XLogInsert(resource_manager: u8, info: u8) -> u64;
@@ -54,6 +55,8 @@ pub struct ImageState {
     consumer_count: AtomicU32,
     /// The end of the WAL when a consumer last existed, or 0.
     demand_position: AtomicU64,
+    /// Null until the checkpointer's first reload.
+    checkpointer_wait_event: AtomicPtr<AtomicU32>,
 }
 
 fn get_state() -> &'static ImageState {
@@ -253,16 +256,16 @@ pub fn update_images() {
     if !is_on {
         return;
     }
-    // After a checkpoint, the checkpointer has also finished any change of its own.
-    let has_checkpoint = postgres::GetRedoRecPtr() >= state.start.load(SeqCst);
     if has_demand && !is_ready_for_consumers() {
         if !is_segment_covered(postgres::get_inserted_wal_end()) {
             RequestXLogSwitch(false);
         }
         postgres::request_checkpoint();
-    } else if is_automatic() && !has_checkpoint {
-        postgres::request_checkpoint();
-    } else if is_automatic() && !has_demand && other_demand == Some(false) {
+    } else if is_automatic()
+        && !has_demand
+        && other_demand == Some(false)
+        && has_checkpointer_finished()
+    {
         // A new consumer either sees this store, or has recorded its demand before the next check.
         state.is_on.store(false, SeqCst);
         match has_local_demand() {
@@ -270,6 +273,24 @@ pub fn update_images() {
             false => set_full_page_writes(false),
         }
     }
+}
+
+/// Runs before a file is opened with `fopen`, as at a reload.
+pub fn record_reload() {
+    if postgres::is_checkpointer() {
+        // SAFETY: the variable is private to this process, and points into shared memory.
+        get_state().checkpointer_wait_event.store(unsafe { my_wait_event_info }, SeqCst);
+    }
+}
+
+/// Returns whether the checkpointer, if it has turned images on, has also logged that.
+fn has_checkpointer_finished() -> bool {
+    const WAIT_EVENT_CHECKPOINTER_MAIN: u32 = 0x0500_0004;
+    let state = get_state();
+    // SAFETY: the pointer is null, or that of a field in shared memory.
+    let wait_event = unsafe { state.checkpointer_wait_event.load(SeqCst).as_ref() };
+    postgres::GetRedoRecPtr() >= state.start.load(SeqCst)
+        || wait_event.is_some_and(|event| event.load(SeqCst) == WAIT_EVENT_CHECKPOINTER_MAIN)
 }
 
 fn set_full_page_writes(is_on: bool) {

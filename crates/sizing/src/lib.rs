@@ -38,7 +38,7 @@ pub struct SizingOptions {
     pub copies: u32,
     /// The most workers that a page server can have.
     pub max_cores_per_server: u32,
-    /// The PostgreSQL read nodes and other subscribers, each of which receives the whole log.
+    /// The PostgreSQL read nodes. Two get the whole log from a replica, and forward it.
     pub read_node_count: u32,
     /// The speed of each node's network link, in one direction.
     pub link_bytes_per_second: f64,
@@ -136,7 +136,7 @@ pub fn compute_plan(workload: &Workload, model: &CostModel, options: SizingOptio
             network_bytes_per_second: divide(network_bytes) as u64,
         },
         log_replica_count: LOG_REPLICA_COUNT,
-        log_replica: size_log_replica(workload, copies + f64::from(options.read_node_count)),
+        log_replica: size_log_replica(workload, copies + f64::from(options.read_node_count.min(2))),
     }
 }
 
@@ -149,7 +149,7 @@ impl Plan {
         (required_gbits > link_gbits).then(|| {
             format!(
                 "a log replica needs {required_gbits:.1} Gbit/s, and its link has {link_gbits:.1}; \
-                 use a faster link or fewer read nodes"
+                 use a faster link"
             )
         })
     }

@@ -28,10 +28,10 @@ fn plan_counts_read_nodes_history_and_links() {
     let plan_options = |options| compute_plan(&workload, &load_model(), options);
     let base = plan_options(OPTIONS);
     assert_eq!(base.check_log_network(), None);
-    // Two copies, the archive and 47 read nodes, at 2.8 Gbit/s each.
-    let warning =
-        plan_options(SizingOptions { read_node_count: 47, ..OPTIONS }).check_log_network();
-    assert!(warning.as_ref().is_some_and(|text| text.contains("140.0 Gbit/s")), "{warning:?}");
+    // Two copies, the archive and two of the 47 read nodes, at 2.8 Gbit/s each.
+    let options = SizingOptions { read_node_count: 47, link_bytes_per_second: 1.25e9, ..OPTIONS };
+    let warning = plan_options(options).check_log_network();
+    assert!(warning.as_ref().is_some_and(|text| text.contains("14.0 Gbit/s")), "{warning:?}");
     let long_history = plan_options(SizingOptions { history: Duration::from_hours(1), ..OPTIONS });
     assert!(long_history.page_server.disk_bytes > base.page_server.disk_bytes);
     let slow_links = plan_options(SizingOptions { link_bytes_per_second: 1e8, ..OPTIONS });

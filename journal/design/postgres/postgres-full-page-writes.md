@@ -24,7 +24,7 @@ checkpoint every 30 s, pgbench wrote 10,184 bytes a transaction instead of 549, 
 | A generated configuration file, and SIGHUP | It would apply the user's unfinished edits. |
 | `runningBackups` | It forces images, but checkpoints still say that they are off, so PostgreSQL refuses a read node's backup. |
 | A hook inside the checkpointer | It runs only during a checkpoint, and must not insert WAL during one kind of them. |
-| **The heartbeat worker** | Chosen. The checkpointer's own value stays `on`, so a reload can only turn images on. The worker turns them off after the next checkpoint has begun, which proves that the checkpointer has finished its change. |
+| **The heartbeat worker** | Chosen. The checkpointer's own value stays `on`, so a reload can only turn images on. The worker turns them off once the checkpointer is idle or has begun a checkpoint, and so has logged its change. A first version requested that checkpoint, which made every reload publish a snapshot. |
 
 ## Refusal
 

@@ -45,7 +45,7 @@ pub struct Arguments {
     /// The most workers of a page server [default: half of this machine's cores]
     #[arg(long, value_name = "C", value_parser = value_parser!(u16).range(1..=256))]
     cores_per_server: Option<u16>,
-    /// The PostgreSQL read nodes, each of which receives the whole log
+    /// The PostgreSQL read nodes, two of which get the log from a replica
     #[arg(long, value_name = "N", default_value_t = 0)]
     read_nodes: u32,
     /// The speed of each node's network link, in Gbit/s

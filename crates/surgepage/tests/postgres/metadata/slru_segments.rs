@@ -85,6 +85,8 @@ impl Drop for UnreachableObject {
 fn queries_backups_and_promotions_wait_for_an_old_segment() -> Result<()> {
     let Some(database) = create_database_without_copies()? else { return Ok(()) };
     let (primary, expected) = create_multixacts(&database)?;
+    // No primary will run to turn full-page images on for the backup.
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('backup')")?;
     let chunks = isolate_first_chunk(&database, &primary)?;
     let segments = read_segments(&primary.get_data_directory())?;
     drop(primary);
