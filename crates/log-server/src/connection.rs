@@ -4,11 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use surgepage_log::storage::ReadError;
-use surgepage_log::{Message, PartitionReporter, Replica, Request};
+use surgepage_log::{FailoverRequest, Message, PartitionReporter, Replica, Request};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::clients::{LimitClient, ListClients, ReportClient};
 use surgepage_protocol::control::discovery::{
     GetLogView, GetReplicaLocation, MoveReplica, ShareLogView,
+};
+use surgepage_protocol::control::failover::{
+    GetHotPages, GetLastFence, ListNodes, NodeReport, ReadNodeReport, SetHotPages, Switchover,
 };
 use surgepage_protocol::control::feed::JoinFeed;
 use surgepage_protocol::control::holders::{
@@ -506,6 +509,17 @@ fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>, ServiceEr
         ListClients::METHOD => Request::ListClients,
         SetMetadata::METHOD => Request::SetMetadata(call.parse_params()?),
         GetMetadata::METHOD => Request::GetMetadata,
+        GetLastFence::METHOD => Request::GetLastFence,
+        NodeReport::METHOD => {
+            FailoverRequest::Report(call.parse_params::<NodeReport>()?.into()).into()
+        }
+        ReadNodeReport::METHOD => {
+            FailoverRequest::Report(Box::new(call.parse_params::<ReadNodeReport>()?.into())).into()
+        }
+        ListNodes::METHOD => FailoverRequest::ListNodes.into(),
+        Switchover::METHOD => FailoverRequest::Switchover(call.parse_params()?).into(),
+        SetHotPages::METHOD => FailoverRequest::SetHotPages(call.parse_params()?).into(),
+        GetHotPages::METHOD => FailoverRequest::GetHotPages.into(),
         ListLeases::METHOD => Request::ListLeases,
         AcquireLease::METHOD => Request::AcquireLease(call.parse_params()?),
         ChangeOverrides::METHOD => Request::ChangeOverrides(call.parse_params()?),

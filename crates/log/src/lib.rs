@@ -35,7 +35,7 @@ pub use local_log::LocalLog;
 pub use output::Output;
 pub use peer_processes::PeerProcesses;
 pub use replica::{LogCreation, Replica, TICK_INTERVAL};
-pub use request::{ChangeSubject, Reply, Request, RequestToken, Response};
+pub use request::{ChangeSubject, FailoverRequest, Reply, Request, RequestToken, Response};
 pub use service::OversizedBatch;
 pub use shard_map::EncodedShardMap;
 pub use state::{LogState, MAX_SESSIONS};

@@ -4,6 +4,9 @@ use serde::Serialize;
 use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::control::clients::{ClientEntry, LimitClient, ReadAllowance, ReportClient};
 use surgepage_protocol::control::discovery::{MoveReplica, MovedReplica};
+use surgepage_protocol::control::failover::{
+    Fence, NodeList, NodeReply, NodeReport, SetHotPages, Switchover,
+};
 use surgepage_protocol::control::holders::{
     CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
 };
@@ -49,6 +52,8 @@ pub enum Request {
     MoveReplica(MoveReplica),
     SetMetadata(SetMetadata),
     GetMetadata,
+    GetLastFence,
+    Failover(FailoverRequest),
     ReportProgress(ReportProgress),
     /// Replaces the shard map, if the new version is exactly one more than the current one.
     ReplaceShardMap(EncodedShardMap),
@@ -58,6 +63,23 @@ pub enum Request {
         version: Option<ChangeVersion>,
         request: Box<Request>,
     },
+}
+
+/// A request about the compute nodes. It changes no replicated state.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the protocol documents each request")]
+pub enum FailoverRequest {
+    Report(Box<NodeReport>),
+    ListNodes,
+    Switchover(Switchover),
+    SetHotPages(SetHotPages),
+    GetHotPages,
+}
+
+impl From<FailoverRequest> for Request {
+    fn from(request: FailoverRequest) -> Self {
+        Self::Failover(request)
+    }
 }
 
 /// State for which a later request replaces the effect of an earlier one.
@@ -104,6 +126,10 @@ pub enum Response {
     Clients(Vec<ClientEntry>),
     Metadata(Option<Box<MetadataRecord>>),
     MovedReplica(MovedReplica),
+    Fence(Fence),
+    NodeReply(NodeReply),
+    Nodes(NodeList),
+    HotPages(Option<String>),
     Done,
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
+use surgepage_protocol::control::failover::Fence;
 use surgepage_protocol::control::holders::{WriterEntry, WriterMode};
 use surgepage_protocol::control::log::BatchId;
 use surgepage_protocol::control::metadata::MetadataRecord;
@@ -141,6 +142,11 @@ impl LogState {
 
     pub(crate) fn find_open_exclusive_writer(&self) -> Option<WriterId> {
         self.sessions.contains_key(&self.exclusive_writer).then_some(self.exclusive_writer)
+    }
+
+    pub(crate) fn get_last_fence(&self) -> Fence {
+        let is_open = self.find_open_exclusive_writer().is_some();
+        Fence { writer: self.exclusive_writer, is_open }
     }
 
     /// Iterates over the open sessions, each with its last sequence number.

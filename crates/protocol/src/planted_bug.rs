@@ -65,6 +65,10 @@ pub enum PlantedBug {
     ForgetConflicts,
     /// A cache keeps a page that has changed while its read was in flight.
     IgnoreChangesDuringFill,
+    /// An exclusive session opens whichever session it names, and without a nomination.
+    IgnoreFenceCondition,
+    /// The time before a leader's term, and its pauses, count as the primary's silence.
+    CountLeaderlessTime,
 }
 
 #[cfg(debug_assertions)]

@@ -18,11 +18,18 @@ struct Options {
     /// Runs moves, copies and recoveries of log replicas, with their archive
     #[arg(long)]
     moves: bool,
+    /// Runs elections of a primary among compute nodes
+    #[arg(long, conflicts_with = "moves")]
+    failover: bool,
 }
 
 fn main() -> ExitCode {
-    let Options { first_seed, seeds, trace, moves } = Options::parse();
-    let simulation = if moves { Simulation::Moves } else { Simulation::Cluster };
+    let Options { first_seed, seeds, trace, moves, failover } = Options::parse();
+    let simulation = match (moves, failover) {
+        (true, _) => Simulation::Moves,
+        (_, true) => Simulation::Failover,
+        _ => Simulation::Cluster,
+    };
     if trace {
         tracing_subscriber::fmt().without_time().with_ansi(false).init();
     }

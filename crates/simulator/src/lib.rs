@@ -5,6 +5,7 @@
 
 mod cluster;
 mod environment;
+mod failover;
 mod faults;
 mod log;
 mod moves;
@@ -33,7 +34,11 @@ pub struct Summary {
 #[error(
     "seed {seed}: {message}\nreplay it with: cargo run -p surgepage-simulator --example simulate \
      -- --first-seed {seed} --seeds 1 --trace{}",
-    if *simulation == Simulation::Moves { " --moves" } else { "" }
+    match simulation {
+        Simulation::Cluster => "",
+        Simulation::Moves => " --moves",
+        Simulation::Failover => " --failover",
+    }
 )]
 pub struct Violation {
     /// What has run.
@@ -60,6 +65,8 @@ pub enum Simulation {
     Cluster,
     /// Log replicas that move, are copied and are recovered, with their archive.
     Moves,
+    /// Log replicas that elect a primary among compute nodes.
+    Failover,
 }
 
 impl Simulation {
@@ -68,6 +75,7 @@ impl Simulation {
         CURRENT_SEED.set(seed);
         let result = std::panic::catch_unwind(|| match self {
             Self::Cluster => cluster::Cluster::new(seed, is_traced).run_to_end(),
+            Self::Failover => failover::run_failovers(seed, is_traced),
             Self::Moves => moves::run_random_operations(seed, is_traced),
         });
         result.map_err(|panic| {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::failover::{FenceCondition, GetLastFence};
 use surgepage_protocol::control::holders::{CancelOpenWriter, Holder, WithHolder};
 use surgepage_protocol::control::log::{OpenWriter, OpenedWriter};
 use tokio::time::Instant;
@@ -29,29 +31,71 @@ impl Client {
         Ok(Writer::start(self, self.open_session(true, None).await?, true))
     }
 
+    /// Like [`Self::open_persistent_exclusive_writer`], but fails as fenced unless `condition` holds.
+    pub async fn replace_exclusive_writer(
+        &self,
+        condition: FenceCondition,
+    ) -> Result<Writer, ClientError> {
+        self.shared.log_service.knowledge.epoch.check_pin()?;
+        Ok(Writer::start(self, self.request_session(true, None, Some(condition)).await?, true))
+    }
+
+    /// Returns the condition that no exclusive writer opens after this call, or `None` if the log's
+    /// leader is of release 0.2.0.
+    pub async fn find_fence_condition(&self) -> Result<Option<FenceCondition>, ClientError> {
+        let fence = self.shared.log_service.call_leader(&GetLastFence {}, self.timeout);
+        // The saved position confirms the epoch, and that the log accepts appends.
+        match tokio::try_join!(self.get_saved_position(), async { Ok(fence.await) })?.1 {
+            Err(ClientError::Service(ServiceError::Invalid { .. })) => Ok(None),
+            result => Ok(Some(FenceCondition::new(result?.writer))),
+        }
+    }
+
     async fn open_session(
         &self,
         is_exclusive: bool,
         idle_timeout: Option<Duration>,
     ) -> Result<OpenedWriter, ClientError> {
-        let (log_service, start_time) = (&self.shared.log_service, Instant::now());
-        log_service.knowledge.epoch.check_pin()?;
-        if is_exclusive {
-            // Fencing cannot be undone, so the request is not left with a log that cannot commit.
-            self.get_saved_position().await?;
+        let start_time = Instant::now();
+        let get_client = || self.with_remaining_timeout(start_time);
+        self.shared.log_service.knowledge.epoch.check_pin()?;
+        if !is_exclusive {
+            return self.request_session(false, idle_timeout, None).await;
         }
+        // Fencing cannot be undone, so the request is not left with a log that cannot commit.
+        // With a condition, a request that arrives after this call has ended fences no later writer.
+        let mut condition = get_client().find_fence_condition().await?;
+        loop {
+            let result = get_client().request_session(true, idle_timeout, condition).await;
+            if !matches!(result, Err(ClientError::Service(ServiceError::Fenced { .. }))) {
+                return result;
+            }
+            let current_condition = get_client().find_fence_condition().await?;
+            if std::mem::replace(&mut condition, current_condition) == current_condition {
+                return result;
+            }
+        }
+    }
+
+    async fn request_session(
+        &self,
+        is_exclusive: bool,
+        idle_timeout: Option<Duration>,
+        fence_condition: Option<FenceCondition>,
+    ) -> Result<OpenedWriter, ClientError> {
         // The generator of `fastrand` would repeat after a fork. 53 bits survive every JSON parser.
         let request_key = uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53);
         let holder = Holder {
             client_name: Some(self.shared.name.clone()),
             request_key: Some(request_key),
             idle_timeout_micros: idle_timeout.map(|timeout| timeout.as_micros() as u64),
+            fence_condition,
             ..Self::describe_holder()
         };
         let cleanup = self.call_on_drop(CancelOpenWriter { request_key });
         let request = WithHolder { request: OpenWriter { is_exclusive }, holder };
-        let opened = self.with_remaining_timeout(start_time).call_leader(&request).await?;
-        log_service.observe_epoch(opened.epoch)?;
+        let opened = self.call_leader(&request).await?;
+        self.shared.log_service.observe_epoch(opened.epoch)?;
         cleanup.disarm();
         Ok(opened)
     }

@@ -60,6 +60,7 @@ impl LeaderService {
             | Request::ReportClient(_)
             | Request::ConfirmAppend(_)
             | Request::RenewWriter(_)
+            | Request::Failover(_)
             | Request::ListWriters
             | Request::ListLeases
             | Request::ListClients => Ok(()),

@@ -6,6 +6,8 @@ mod clients;
 mod cluster_version;
 mod commit_latency;
 mod conflicts;
+mod election;
+mod failover;
 mod full_log;
 mod group_commit;
 mod lost_log;
@@ -45,6 +47,7 @@ use surgepage_protocol::shard::ShardMap;
 use self::admission::AppendAdmission;
 use self::change_versions::ChangeVersions;
 use self::clients::ClientReports;
+use self::election::Election;
 use self::lost_log::{FIRST_REPORT_TIMEOUT, LostAppend};
 use self::overrides::OverrideTimer;
 pub use self::oversized_batches::OversizedBatch;
@@ -82,6 +85,9 @@ pub(crate) struct LeaderService {
     proposer: Proposer,
     admission: AppendAdmission,
     sessions: SessionTracker,
+    election: Election,
+    /// The last description of the pages that a primary uses, for its successor.
+    hot_pages: Option<String>,
     change_versions: ChangeVersions,
     clients: ClientReports,
     sampled: SampledWarnings,
@@ -178,6 +184,8 @@ impl LeaderService {
             clients: ClientReports::default(),
             sampled: SampledWarnings::default(),
             sessions,
+            election: Election::default(),
+            hot_pages: None,
             lease_deadlines: LeaseDeadlines::default(),
             commit_progress: (0, now),
             override_timer: OverrideTimer::new(now),
@@ -243,6 +251,7 @@ impl LeaderService {
             Request::Append(append) => {
                 if self.proposer.state.find_open_exclusive_writer() == Some(append.writer) {
                     self.sessions.record_activity(append.writer, &mut self.proposer);
+                    self.election.record_append(append.writer);
                 }
                 self.admission.enqueue_append(token, append, &mut self.proposer);
                 return None;
@@ -275,6 +284,7 @@ impl LeaderService {
                 Ok(Response::Done)
             }
             Request::RenewWriter(request) => {
+                self.election.record_renewal(request.writer);
                 if !self.sessions.record_activity(request.writer, &mut self.proposer) {
                     return Some(Ok(Response::Done));
                 }
@@ -330,6 +340,10 @@ impl LeaderService {
             Request::GetMetadata => {
                 Ok(Response::Metadata(self.proposer.state.get_metadata().cloned().map(Box::new)))
             }
+            Request::GetLastFence => Ok(Response::Fence(self.proposer.state.get_last_fence())),
+            Request::Failover(request) => {
+                return Some(self.handle_failover_request(request, consensus));
+            }
             Request::ListClients => return Some(Ok(Response::Clients(self.list_clients()))),
             Request::MoveReplica(request) => self.move_replica(request).map(Response::MovedReplica),
             Request::ReplaceShardMap(map) => self.replace_shard_map(map),
@@ -359,6 +373,8 @@ impl LeaderService {
             self.next_retention_time = now + RETENTION_INTERVAL;
             self.replicate_applied_position();
             self.sessions.handle_tick(now, &mut self.proposer);
+            self.election.observe_fence(self.proposer.state.get_last_fence());
+            self.election.handle_tick(now);
             for workers in [&mut self.diverged_workers, &mut self.ignored_workers] {
                 workers
                     .remove_absent_workers(now, self.proposer.state.get_shard_map().get_summary());
@@ -467,7 +483,8 @@ impl LeaderService {
     }
 
     fn open_writer(&mut self, now: Duration, request: WithHolder<OpenWriter>) -> Reply {
-        let writer = self.sessions.open_writer(request, &mut self.proposer)?;
+        self.election.observe_fence(self.proposer.state.get_last_fence());
+        let writer = self.sessions.open_writer(request, &self.election, &mut self.proposer)?;
         self.admission.shares.add_session(now, writer, &self.proposer.state);
         let log_end = self.proposer.get_log_end();
         Ok(Response::OpenedWriter(OpenedWriter { writer, log_end, epoch: self.epoch }))

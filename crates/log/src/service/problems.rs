@@ -43,6 +43,7 @@ impl LeaderService {
             .flat_map(|workers| workers.iterate_problems().take(MAX_NAMED_WORKERS).cloned())
             .chain(self.reports.slow_servers.iter().map(|(_, problem)| problem.clone()))
             .chain(self.sessions.find_problem(&self.proposer.state))
+            .chain(self.election.find_problem())
             .collect();
         let excluded_workers = self.admission.limiter.list_excluded_workers();
         problems.extend(excluded_workers.take(MAX_NAMED_WORKERS).map(describe_exclusion));

@@ -11,6 +11,7 @@ use surgepage_protocol::control::log::OpenWriter;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::{ServiceError, WriterId};
 
+use super::election::Election;
 use super::proposer::Proposer;
 use crate::LogState;
 use crate::annotations::{Annotation, WriterSilence};
@@ -94,7 +95,8 @@ impl SessionTracker {
 
     pub fn open_writer(
         &mut self,
-        WithHolder { request: OpenWriter { is_exclusive }, holder }: WithHolder<OpenWriter>,
+        WithHolder { request: OpenWriter { is_exclusive }, mut holder }: WithHolder<OpenWriter>,
+        election: &Election,
         proposer: &mut Proposer,
     ) -> Result<WriterId, ServiceError> {
         holder.validate()?;
@@ -106,6 +108,9 @@ impl SessionTracker {
             if let Some(writer) = find_writer_by_key(&proposer.state, key) {
                 return Ok(writer);
             }
+        }
+        if let Some(condition) = holder.fence_condition.take() {
+            election.check_condition(condition)?;
         }
         if !is_exclusive {
             self.close_expired_exclusive_writer(proposer)?;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use super::clients::validate_client_name;
+use super::failover::FenceCondition;
 use super::{ControlRequest, define_method};
 use crate::{LeaseId, ServiceError, WriterId};
 
@@ -24,6 +25,9 @@ pub struct Holder {
     /// After this long without an append or a [`RenewWriter`], a shared writer that opens closes
     /// the exclusive session. `None` keeps shared writers out indefinitely.
     pub idle_timeout_micros: Option<u64>,
+    /// What must hold when the session opens. A leader of release 0.2.0 ignores it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fence_condition: Option<FenceCondition>,
 }
 
 impl Holder {

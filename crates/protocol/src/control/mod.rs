@@ -6,6 +6,7 @@ pub mod archive;
 pub mod change_version;
 pub mod clients;
 pub mod discovery;
+pub mod failover;
 pub mod feed;
 pub mod holders;
 pub mod leader_health;

@@ -66,13 +66,17 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "confirm_append",
             "declare_log_tail",
             "forward_to_leader",
+            "get_hot_pages",
             "get_metadata",
             "get_metadata_progress",
             "open_writer",
             "read_metadata_object",
             "renew_writer",
+            "report_node",
             "report_writer_partition",
+            "set_hot_pages",
             "set_metadata",
+            "switchover",
         ]
     );
     assert_eq!(
@@ -80,6 +84,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
         [
             "acquire_lease",
             "get_file_size",
+            "get_last_fence",
             "get_lineage",
             "get_log_view",
             "get_minimum_lease_tag",
@@ -91,10 +96,12 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "join_feed",
             "list_clients",
             "list_leases",
+            "list_nodes",
             "list_pages",
             "list_writers",
             "release_lease",
             "report_client",
+            "report_read_node",
             "subscribe",
             "unsubscribe",
             "watch_load",

@@ -1,5 +1,6 @@
 //! Sessions across leaders and delayed requests.
 
+use surgepage_protocol::control::failover::FenceCondition;
 use surgepage_protocol::control::holders::RenewWriter;
 
 use super::*;
@@ -52,21 +53,22 @@ fn exclusive_writer_expires_although_the_leader_changes_every_2_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a delayed request fences a later session")]
 fn abandoned_request_that_arrives_late_fences_no_later_session() {
     let (mut replica, _) = start_leader();
+    let Ok(Response::Fence(fence)) = send_request(&mut replica, Request::GetLastFence) else {
+        panic!("the leader has returned no fence");
+    };
     let [abandoned_request, later_request] = [1, 2].map(|key| {
-        let holder = Holder { request_key: Some(key), ..Holder::default() };
+        let fence_condition = Some(FenceCondition::new(fence.writer));
+        let holder = Holder { request_key: Some(key), fence_condition, ..Holder::default() };
         Request::OpenWriter(WithHolder { request: OpenWriter { is_exclusive: true }, holder })
     });
-    let append = create_append(send_request(&mut replica, later_request));
-    let _ = send_request(&mut replica, abandoned_request);
+    let append = create_append(send_request(&mut replica, later_request.clone()));
+    let reply = send_request(&mut replica, abandoned_request);
+    assert!(matches!(reply, Err(ServiceError::Fenced { .. })), "{reply:?}");
     let cancellation = CancelOpenWriter { request_key: 1 };
     send_request(&mut replica, Request::CancelOpenWriter(cancellation)).unwrap();
-    match send_request(&mut replica, Request::Append(append)) {
-        Err(ServiceError::Fenced { .. }) => {
-            panic!("known issue: a delayed request fences a later session")
-        }
-        reply => drop(reply.unwrap()),
-    }
+    // A repeated request gets its session, although its own fence has changed the condition.
+    assert_eq!(create_append(send_request(&mut replica, later_request)).writer, append.writer);
+    send_request(&mut replica, Request::Append(append)).unwrap();
 }

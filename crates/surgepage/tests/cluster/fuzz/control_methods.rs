@@ -52,6 +52,17 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             "writer": 1, "sequence": 1, "state": {"value": "", "objects": ["a"], "log_start": 0},
             "snapshots": [{"name": "a", "objects": ["a"], "replay_start": 0, "value": ""}],
         }),
+        "report_node" | "report_read_node" => {
+            let duration = json!({"secs": 1, "nanos": 1});
+            let state = json!({
+                "name": "a", "address": "a", "role": "read_node", "position": 1, "hang_duration": duration,
+                "writer": 1, "candidacy": {"priority": 1, "failover_after": duration, "failure": "a"},
+            });
+            json!({"id": 1, "state": state, "resignation": {"writer": 1, "has_crashed": true}})
+        }
+        "list_nodes" => json!({}),
+        "switchover" => json!({"name": "a", "replaced_writer": 1}),
+        "set_hot_pages" => json!({"writer": 1, "value": "a"}),
         "fetch_entry" => json!({"index": 1}),
         "verify_entries" => json!({"after_index": 0}),
         "compute_log_checksum" => json!({"start": 0, "end": 1}),

@@ -1,0 +1,358 @@
+//! Decides when a silent primary is replaced, and by which compute node.
+//!
+//! The state lasts for one term, and comes from the nodes' reports. Losing it only delays a
+//! takeover: a nominee becomes the primary through a fence that names the session it replaces.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surgepage_format::Position;
+use surgepage_protocol::control::failover::{
+    Directive, Fence, FenceCondition, MIN_FAILOVER_AFTER, NodeEntry, NodeList, NodeReport,
+    NodeRole, NodeState, Switchover,
+};
+use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::{ServiceError, WriterId};
+
+/// A tick advances the clock by this much at most, so a pause of the leader is nobody's silence.
+const MAX_CLOCK_STEP: Duration = Duration::from_millis(200);
+/// A node is nominated only this long after its first report, so that its rivals are known too.
+const COLLECTION_DELAY: Duration = Duration::from_millis(400);
+/// A node whose report is older, or whose database has hung for longer, cannot take over.
+const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the nominees have before another joins them. The first fence wins.
+const NOMINATION_INTERVAL: Duration = Duration::from_secs(5);
+const SWITCHOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that is further behind is nominated only after those that are not.
+const MAX_PREFERRED_LAG_BYTES: u64 = 64 << 20;
+/// Crashes are consecutive if each primary has lasted for less.
+const STABLE_DURATION: Duration = Duration::from_secs(60);
+const MIN_CRASH_DELAY: Duration = Duration::from_secs(1);
+const MAX_CRASH_DELAY: Duration = Duration::from_secs(30);
+/// A node without a report, or a cluster without a primary, is shown as such after this long.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Every running node has reported after this long.
+const LISTING_DELAY: Duration = Duration::from_millis(1200);
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The limit on the nodes that hold a session or are candidates, and separately on the others.
+const MAX_NODE_COUNT: usize = 1024;
+
+struct Node {
+    state: NodeState,
+    lag_bytes: u64,
+    first_report_time: Duration,
+    report_time: Duration,
+}
+
+/// What is known about the holder of the newest exclusive session.
+#[derive(Default)]
+struct Tenure {
+    fence: Fence,
+    start_time: Duration,
+    /// When it last appended, or its database last answered.
+    activity_time: Duration,
+    /// Its own timeout, once it has reported. Its renewals then no longer count as activity.
+    failover_after: Option<Duration>,
+    resignation_time: Option<Duration>,
+    /// The node, if its database has crashed.
+    crashed_node: Option<u64>,
+    /// How many of its predecessors have crashed consecutively.
+    earlier_crash_count: u32,
+}
+
+impl Tenure {
+    fn count_crashes(&self) -> u32 {
+        let is_stable = self.activity_time - self.start_time >= STABLE_DURATION;
+        let earlier_count = if is_stable { 0 } else { self.earlier_crash_count };
+        self.crashed_node.map_or(0, |_| earlier_count + 1)
+    }
+
+    fn has_ended(&self) -> bool {
+        !self.fence.is_open || self.resignation_time.is_some()
+    }
+
+    /// Returns the time from which a node with the timeout `failover_after` may take over.
+    fn compute_expiry_time(&self, failover_after: Duration) -> Duration {
+        let crash_delay = self.count_crashes().checked_sub(2).map_or(Duration::ZERO, |exponent| {
+            MAX_CRASH_DELAY.min(MIN_CRASH_DELAY * (1 << exponent.min(16)))
+        });
+        match self.resignation_time {
+            Some(time) => time + crash_delay,
+            None if !self.fence.is_open => Duration::ZERO,
+            None => {
+                let timeout = failover_after.max(self.failover_after.unwrap_or_default());
+                self.activity_time.saturating_add(timeout.max(MIN_FAILOVER_AFTER))
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// The time for which this leader has run.
+    clock: Duration,
+    tick_time: Option<Duration>,
+    nodes: BTreeMap<u64, Node>,
+    tenure: Tenure,
+    nominees: Vec<u64>,
+    nomination_time: Duration,
+    /// The node that an operator has chosen, and when that choice expires.
+    switchover: Option<(u64, Duration)>,
+    /// The node that would be nominated first.
+    pub successor: Option<u64>,
+}
+
+impl Election {
+    /// Takes the newest fence, which may be uncommitted.
+    pub fn observe_fence(&mut self, fence: Fence) {
+        if fence.writer != self.tenure.fence.writer {
+            let (start_time, earlier_crash_count) = (self.clock, self.tenure.count_crashes());
+            let activity_time = start_time;
+            self.tenure =
+                Tenure { start_time, activity_time, earlier_crash_count, ..Tenure::default() };
+            (self.nominees, self.switchover) = (Vec::new(), None);
+        }
+        self.tenure.fence = fence;
+    }
+
+    pub fn record_append(&mut self, writer: WriterId) {
+        if writer == self.tenure.fence.writer {
+            self.tenure.activity_time = self.clock;
+        }
+    }
+
+    /// Takes the only sign of life of an idle holder that sends no reports, such as a stream.
+    pub fn record_renewal(&mut self, writer: WriterId) {
+        if self.tenure.failover_after.is_none() {
+            self.record_append(writer);
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        let step = now - self.tick_time.replace(now).unwrap_or(now);
+        self.clock += match PlantedBug::CountLeaderlessTime.is_active() {
+            true if step.is_zero() => now,
+            true => step,
+            false => step.min(MAX_CLOCK_STEP),
+        };
+        let clock = self.clock;
+        self.nodes.retain(|_, node| {
+            let is_stopping = node.state.role == NodeRole::Stopping;
+            clock - node.report_time < if is_stopping { CANDIDATE_TIMEOUT } else { REMOVAL_TIMEOUT }
+        });
+        self.switchover.take_if(|(_, expiry_time)| *expiry_time <= clock);
+        self.successor = self.choose_candidate(|_| true);
+        let nominees = std::mem::take(&mut self.nominees).into_iter();
+        self.nominees = nominees.filter(|id| self.may_replace_primary(*id)).collect();
+        if (self.nominees.is_empty() || clock - self.nomination_time >= NOMINATION_INTERVAL)
+            && let Some(id) = self.choose_candidate(|id| !self.nominees.contains(&id))
+            && self.may_replace_primary(id)
+        {
+            self.nominees.push(id);
+            self.nomination_time = clock;
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        report: NodeReport,
+        log_end: Position,
+    ) -> Result<Directive, ServiceError> {
+        report.validate()?;
+        let (NodeReport { id, state, resignation }, clock) = (report, self.clock);
+        let first_report_time = match self.nodes.get(&id) {
+            Some(node) => node.first_report_time,
+            None => self.make_room(&state).map(|()| clock)?,
+        };
+        let tenure = &mut self.tenure;
+        if let Some(resignation) = resignation.filter(|ended| ended.writer == tenure.fence.writer) {
+            tenure.resignation_time.get_or_insert(clock);
+            tenure.crashed_node = resignation.has_crashed.then_some(id);
+        } else if state.writer == Some(tenure.fence.writer) {
+            let timeout = state.candidacy.as_ref().map(|candidacy| candidacy.failover_after);
+            tenure.failover_after = Some(timeout.unwrap_or_default());
+            // A shutdown has as long as a silent primary.
+            if state.role != NodeRole::Stopping {
+                let answer_time = clock.saturating_sub(state.hang_duration);
+                tenure.activity_time = tenure.activity_time.max(answer_time);
+            }
+        }
+        let lag_bytes = log_end.bytes_since(state.position);
+        self.nodes.insert(id, Node { state, lag_bytes, first_report_time, report_time: clock });
+        Ok(if self.is_nominated(id) {
+            let replaced_writer = self.tenure.fence.writer;
+            Directive::TakeOver(FenceCondition { replaced_writer, nominee: Some(id) })
+        } else if self.tenure.has_ended() && self.nominees.is_empty() && self.can_take_over(id) {
+            Directive::Wait
+        } else {
+            Directive::Follow
+        })
+    }
+
+    /// Fails unless a session with `condition` may open now.
+    pub fn check_condition(&self, condition: FenceCondition) -> Result<(), ServiceError> {
+        let (FenceCondition { replaced_writer, nominee }, last_writer) =
+            (condition, self.tenure.fence.writer);
+        let reason = if PlantedBug::IgnoreFenceCondition.is_active() {
+            return Ok(());
+        } else if replaced_writer != last_writer {
+            format!("exclusive session {last_writer} has opened since {replaced_writer}")
+        } else if nominee.is_some_and(|id| !self.is_nominated(id)) {
+            format!("the node is no longer nominated to replace session {last_writer}")
+        } else {
+            return Ok(());
+        };
+        Err(ServiceError::Fenced { reason })
+    }
+
+    pub fn start_switchover(&mut self, request: &Switchover) -> Result<(), ServiceError> {
+        let Switchover { name, replaced_writer } = request;
+        if *replaced_writer != self.tenure.fence.writer {
+            return Ok(());
+        }
+        let mut matches = self.nodes.iter().filter(|(_, node)| {
+            [&node.state.name, &node.state.address].contains(&name) && self.is_reachable(node)
+        });
+        let reason = match (matches.next(), matches.next()) {
+            (None, _) if self.clock < LISTING_DELAY => {
+                return Err(ServiceError::unavailable("the leader is collecting the nodes"));
+            }
+            (None, _) => "is not a running node: see `postgres nodes`".to_owned(),
+            (Some(_), Some(_)) => "is the name of several nodes: give each a --name".to_owned(),
+            (Some((&id, Node { state, .. })), None) => match &state.candidacy {
+                _ if state.writer == Some(*replaced_writer) => return Ok(()),
+                None => "was not started with --role auto".to_owned(),
+                Some(candidacy) if candidacy.priority == 0 => "has --priority 0".to_owned(),
+                Some(candidacy) => match &candidacy.failure {
+                    Some(failure) => format!("cannot take over: {failure}"),
+                    None => {
+                        self.switchover = Some((id, self.clock + SWITCHOVER_TIMEOUT));
+                        return Ok(());
+                    }
+                },
+            },
+        };
+        Err(ServiceError::invalid(format!("{name:.100} {reason}")))
+    }
+
+    pub fn list_nodes(&self) -> NodeList {
+        let mut nodes = Vec::from_iter(self.nodes.iter());
+        nodes.sort_by_key(|(_, node)| (&node.state.name, Reverse(node.report_time)));
+        // A restarted node replaces the entry of its previous process.
+        nodes.dedup_by(|(_, older), (_, newer)| {
+            older.state.name == newer.state.name && older.report_time <= newer.first_report_time
+        });
+        let create_entry = |(&id, node): (&u64, &Node)| {
+            let is_fenced = node.state.writer.is_some_and(|id| self.tenure.fence.has_ended(id));
+            let role = match (self.is_reachable(node), is_fenced) {
+                (false, _) => NodeRole::Unreachable,
+                (true, true) => NodeRole::Stopping,
+                (true, false) => node.state.role,
+            };
+            let state = NodeState { role, ..node.state.clone() };
+            NodeEntry { state, lag_bytes: node.lag_bytes, is_successor: self.successor == Some(id) }
+        };
+        let nodes = nodes.into_iter().map(create_entry).collect();
+        NodeList { nodes, is_complete: self.clock >= LISTING_DELAY }
+    }
+
+    /// Returns the problem of a primary that hangs, or of candidates that have none. Without
+    /// either, a primary has crashed, which is another problem, or an operator has stopped it.
+    pub fn find_problem(&self) -> Option<Problem> {
+        let Tenure { fence, activity_time, .. } = self.tenure;
+        if !self.tenure.has_ended() && self.clock - activity_time < UNREACHABLE_TIMEOUT {
+            return None;
+        }
+        let states = self.nodes.values().filter(|node| self.is_reachable(node));
+        let states = states.map(|node| &node.state).filter(|node| node.role != NodeRole::Stopping);
+        let find_failure = |state: &NodeState| {
+            let failure = state.candidacy.as_ref()?.failure.as_ref()?;
+            Some(format!("{} cannot take over: {failure}", state.name))
+        };
+        let holder =
+            states.clone().find(|state| fence.is_open && state.writer == Some(fence.writer));
+        let cause = if let Some(NodeState { name, .. }) = holder {
+            format!("PostgreSQL on the primary {name} does not answer; restart or replace it")
+        } else if let count @ 2.. = self.tenure.count_crashes() {
+            format!("{count} consecutive primaries have crashed, so the next waits; see their logs")
+        } else {
+            states.clone().find(|state| state.candidacy.is_some())?;
+            let failure = states.clone().find_map(find_failure);
+            failure.unwrap_or_else(|| "no node has taken over; see `postgres nodes`".to_owned())
+        };
+        Some(Problem::new("no_primary", Impact::WritesStopped, cause))
+    }
+
+    /// Removes the entry that has been silent for longest if there is no room for one with `state`.
+    fn make_room(&mut self, state: &NodeState) -> Result<(), ServiceError> {
+        let has_writer_role =
+            |state: &NodeState| state.writer.is_some() || state.candidacy.is_some();
+        let nodes = (self.nodes.iter())
+            .filter(|(_, node)| has_writer_role(&node.state) == has_writer_role(state));
+        if nodes.clone().count() < MAX_NODE_COUNT {
+            return Ok(());
+        }
+        match nodes.min_by_key(|(_, node)| node.report_time) {
+            Some((&id, node)) if !self.is_reachable(node) => drop(self.nodes.remove(&id)),
+            _ => return Err(ServiceError::unavailable(format!("{MAX_NODE_COUNT} nodes run"))),
+        }
+        Ok(())
+    }
+
+    fn is_reachable(&self, node: &Node) -> bool {
+        self.clock - node.report_time < UNREACHABLE_TIMEOUT
+    }
+
+    fn is_nominated(&self, id: u64) -> bool {
+        let is_chosen = self.switchover.is_some_and(|(chosen_id, _)| chosen_id == id);
+        (is_chosen && self.can_take_over(id))
+            || (self.nominees.contains(&id) && self.may_replace_primary(id))
+    }
+
+    fn can_take_over(&self, id: u64) -> bool {
+        let Some(Node { state, report_time, .. }) = self.nodes.get(&id) else { return false };
+        state.candidacy.as_ref().is_some_and(|terms| terms.priority > 0 && terms.failure.is_none())
+            && [NodeRole::Waiting, NodeRole::Starting, NodeRole::ReadNode].contains(&state.role)
+            && state.hang_duration.max(self.clock - *report_time) < CANDIDATE_TIMEOUT
+    }
+
+    fn may_replace_primary(&self, id: u64) -> bool {
+        let candidacy = self.nodes.get(&id).and_then(|node| node.state.candidacy.as_ref());
+        let expiry_time =
+            candidacy.map(|terms| self.tenure.compute_expiry_time(terms.failover_after));
+        self.can_take_over(id) && expiry_time.is_some_and(|time| time <= self.clock)
+    }
+
+    /// Returns the best candidate among those that `is_included` accepts.
+    fn choose_candidate(&self, is_included: impl Fn(u64) -> bool) -> Option<u64> {
+        // A query that crashes one primary after another keeps to one node, and spares the others.
+        let repeated_node = self.tenure.crashed_node.filter(|_| self.tenure.count_crashes() > 1);
+        let candidates = self.nodes.iter().filter(|&(&id, node)| {
+            is_included(id)
+                && self.can_take_over(id)
+                && self.clock - node.first_report_time >= COLLECTION_DELAY
+        });
+        let (id, _) = candidates.max_by_key(|&(&id, Node { state, lag_bytes, .. })| {
+            let is_open = state.role == NodeRole::ReadNode;
+            let is_current = is_open && *lag_bytes <= MAX_PREFERRED_LAG_BYTES;
+            let priority = state.candidacy.as_ref().map(|candidacy| candidacy.priority);
+            // The lag of current nodes is ignored, so that the successor stays the same.
+            let position = (!is_current).then_some(state.position);
+            (
+                repeated_node == Some(id),
+                is_current,
+                priority,
+                is_open,
+                position,
+                Reverse(&state.name),
+            )
+        })?;
+        Some(*id)
+    }
+}
+
+#[cfg(test)]
+#[path = "tests/election.rs"]
+mod tests;

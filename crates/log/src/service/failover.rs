@@ -1,0 +1,63 @@
+//! Answers the requests of compute nodes and of their operator from the [`Election`].
+//!
+//! [`Election`]: super::election::Election
+
+use surgepage_protocol::control::failover::{
+    MAX_HOT_PAGES_BYTES, NodeReply, NodeReport, SetHotPages,
+};
+use surgepage_protocol::{ProtocolVersion, ServiceError};
+
+use super::LeaderService;
+use crate::consensus::Consensus;
+use crate::{FailoverRequest, Reply, Response};
+
+impl LeaderService {
+    /// No reply waits for a commit. That of a deposed leader can only lead to a refused fence.
+    pub(super) fn handle_failover_request(
+        &mut self,
+        request: FailoverRequest,
+        consensus: &Consensus,
+    ) -> Reply {
+        self.election.observe_fence(self.proposer.state.get_last_fence());
+        Ok(match request {
+            FailoverRequest::Report(report) => {
+                Response::NodeReply(self.handle_node_report(*report, consensus)?)
+            }
+            FailoverRequest::ListNodes => Response::Nodes(self.election.list_nodes()),
+            FailoverRequest::Switchover(request) => {
+                self.election.start_switchover(&request).map(|()| Response::Done)?
+            }
+            FailoverRequest::SetHotPages(SetHotPages { writer, value }) => {
+                if value.len() > MAX_HOT_PAGES_BYTES {
+                    let reason = format!("value must have at most {MAX_HOT_PAGES_BYTES} bytes");
+                    return Err(ServiceError::invalid(reason));
+                }
+                if self.proposer.state.find_open_exclusive_writer() == Some(writer) {
+                    self.hot_pages = Some(value);
+                }
+                Response::Done
+            }
+            FailoverRequest::GetHotPages => Response::HotPages(self.hot_pages.clone()),
+        })
+    }
+
+    fn handle_node_report(
+        &mut self,
+        report: NodeReport,
+        consensus: &Consensus,
+    ) -> Result<NodeReply, ServiceError> {
+        if report.state.candidacy.is_some() {
+            // A leader of release 0.2.0 would ignore the condition of a nominee's fence.
+            let version = self.proposer.state.get_cluster_version();
+            version.check_node("a node of the cluster", ProtocolVersion::V0_3)?;
+        }
+        let (id, saved) = (report.id, consensus.log.get_commit().position);
+        Ok(NodeReply {
+            fence: consensus.log.get_state().get_last_fence(),
+            saved,
+            directive: self.election.handle_report(report, saved)?,
+            has_successor: self.election.successor.is_some(),
+            is_successor: self.election.successor == Some(id),
+        })
+    }
+}

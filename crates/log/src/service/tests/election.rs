@@ -1,0 +1,172 @@
+//! The election's rules, with one primary and the candidates 2 and 3.
+
+use surgepage_protocol::control::failover::{Candidacy, REPORT_INTERVAL, Resignation};
+
+use super::*;
+
+const FAILOVER_AFTER: Duration = Duration::from_secs(3);
+const LOG_END: Position = Position(1 << 30);
+
+struct Scenario {
+    election: Election,
+    now: Duration,
+    reports: BTreeMap<u64, NodeReport>,
+}
+
+impl Scenario {
+    fn start() -> Self {
+        let create_report = |id: u64| {
+            let candidacy =
+                Candidacy { priority: 1, failover_after: FAILOVER_AFTER, failure: None };
+            let state = NodeState {
+                name: format!("node-{id}"),
+                role: NodeRole::ReadNode,
+                position: LOG_END,
+                candidacy: Some(candidacy),
+                ..NodeState::default()
+            };
+            (id, NodeReport { id, state, resignation: None })
+        };
+        let reports = (1..=3).map(create_report).collect();
+        let mut scenario = Self { election: Election::default(), now: Duration::ZERO, reports };
+        scenario.promote_node(1);
+        assert_eq!(scenario.wait_for_nominees(10 * FAILOVER_AFTER), None);
+        scenario
+    }
+
+    fn get_state(&mut self, id: u64) -> &mut NodeState {
+        &mut self.reports.get_mut(&id).unwrap().state
+    }
+
+    fn promote_node(&mut self, id: u64) {
+        let writer = WriterId(self.election.tenure.fence.writer.0 + 1);
+        self.election.observe_fence(Fence { writer, is_open: true });
+        let state = self.get_state(id);
+        (state.role, state.writer) = (NodeRole::Primary, Some(writer));
+    }
+
+    fn crash_node(&mut self, id: u64) {
+        let report = self.reports.get_mut(&id).unwrap();
+        let writer = report.state.writer.take().unwrap();
+        report.state.role = NodeRole::Waiting;
+        report.resignation = Some(Resignation { writer, has_crashed: true });
+    }
+
+    /// Returns the nodes that are told to take over.
+    fn run_step(&mut self) -> Vec<u64> {
+        self.now += REPORT_INTERVAL;
+        self.election.handle_tick(self.now);
+        let nominees = self.reports.values().filter(|report| {
+            let directive = self.election.handle_report((*report).clone(), LOG_END).unwrap();
+            matches!(directive, Directive::TakeOver(_))
+        });
+        nominees.map(|report| report.id).collect()
+    }
+
+    /// Returns the first nominees, and the whole seconds until their nomination.
+    fn wait_for_nominees(&mut self, timeout: Duration) -> Option<(Vec<u64>, u64)> {
+        let start_time = self.now;
+        while self.now - start_time < timeout {
+            let nominees = self.run_step();
+            if !nominees.is_empty() {
+                return Some((nominees, (self.now - start_time).as_secs()));
+            }
+        }
+        None
+    }
+
+    fn is_fence_accepted(&self, id: u64) -> bool {
+        let replaced_writer = self.election.tenure.fence.writer;
+        self.election.check_condition(FenceCondition { replaced_writer, nominee: Some(id) }).is_ok()
+    }
+}
+
+#[test]
+fn current_node_with_the_highest_priority_replaces_a_silent_primary() {
+    for (priority, lag_bytes, expected) in [(1, 0, 2), (2, 0, 3), (2, 1 << 29, 2)] {
+        let mut scenario = Scenario::start();
+        scenario.get_state(3).candidacy.as_mut().unwrap().priority = priority;
+        scenario.get_state(3).position = Position(LOG_END.0 - lag_bytes);
+        scenario.reports.remove(&1);
+        assert_eq!(scenario.wait_for_nominees(Duration::MAX), Some((vec![expected], 3)));
+        assert_eq!(
+            [2, 3].map(|id| scenario.is_fence_accepted(id)),
+            [2, 3].map(|id| id == expected)
+        );
+    }
+}
+
+#[test]
+fn primary_that_returns_cancels_the_nomination() {
+    let mut scenario = Scenario::start();
+    scenario.reports.remove(&1);
+    scenario.wait_for_nominees(Duration::MAX).unwrap();
+    assert_eq!(scenario.election.find_problem().unwrap().kind, "no_primary");
+    scenario.election.record_append(WriterId(1));
+    assert!(!scenario.is_fence_accepted(2));
+    assert_eq!(scenario.election.find_problem(), None);
+}
+
+#[test]
+fn pause_of_the_leader_is_no_silence() {
+    let mut scenario = Scenario::start();
+    scenario.reports.remove(&1);
+    scenario.now += Duration::from_secs(60);
+    assert_eq!(scenario.wait_for_nominees(Duration::MAX), Some((vec![2], 2)));
+}
+
+#[test]
+fn hung_database_is_replaced_although_its_node_renews() {
+    let mut scenario = Scenario::start();
+    scenario.get_state(1).hang_duration = Duration::MAX;
+    assert_eq!(scenario.wait_for_nominees(FAILOVER_AFTER - REPORT_INTERVAL), None);
+    scenario.election.record_renewal(WriterId(1));
+    assert_eq!(scenario.run_step(), [2]);
+    assert!(scenario.election.find_problem().unwrap().cause.contains("node-1 does not answer"));
+}
+
+#[test]
+fn stalled_or_failed_nominee_gets_a_rival() {
+    let mut scenario = Scenario::start();
+    scenario.reports.remove(&1);
+    scenario.wait_for_nominees(Duration::MAX).unwrap();
+    let step_count = (1..).find(|_| scenario.run_step() == [2, 3]).unwrap();
+    assert_eq!(REPORT_INTERVAL * step_count, NOMINATION_INTERVAL);
+
+    let mut scenario = Scenario::start();
+    scenario.reports.remove(&1);
+    scenario.wait_for_nominees(Duration::MAX).unwrap();
+    scenario.get_state(2).candidacy.as_mut().unwrap().failure = Some("no space".to_owned());
+    assert_eq!([scenario.run_step(), scenario.run_step()], [vec![], vec![3]]);
+}
+
+#[test]
+fn repeated_crashes_back_off_on_one_node() {
+    let (mut scenario, mut primary) = (Scenario::start(), 1);
+    for expected_seconds in [0, 1, 2, 4, 8, 16, 30, 30] {
+        scenario.crash_node(primary);
+        assert_eq!(scenario.wait_for_nominees(Duration::MAX), Some((vec![2], expected_seconds)));
+        primary = 2;
+        scenario.promote_node(primary);
+    }
+    assert_eq!(scenario.wait_for_nominees(2 * STABLE_DURATION), None);
+    scenario.crash_node(primary);
+    assert_eq!(scenario.wait_for_nominees(Duration::MAX), Some((vec![3], 0)));
+}
+
+#[test]
+fn switchover_expires_and_applies_only_to_the_session_that_it_names() {
+    let mut scenario = Scenario::start();
+    let request = Switchover { name: "node-3".to_owned(), replaced_writer: WriterId(1) };
+    scenario.election.start_switchover(&request).unwrap();
+    let step_count = (1..).find(|_| scenario.run_step() != [3]).unwrap();
+    assert_eq!(REPORT_INTERVAL * step_count, SWITCHOVER_TIMEOUT);
+
+    scenario.get_state(3).candidacy.as_mut().unwrap().priority = 0;
+    scenario.run_step();
+    assert!(scenario.election.start_switchover(&request).is_err());
+    scenario.get_state(3).candidacy.as_mut().unwrap().priority = 1;
+    scenario.promote_node(2);
+    scenario.election.start_switchover(&request).unwrap();
+    assert_eq!(scenario.wait_for_nominees(FAILOVER_AFTER), None);
+}
