@@ -54,7 +54,7 @@ use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS, WalIdentity};
 use surgepage_postgres_preload::message::REPAIR_START_PATH;
-pub use upload::{compute_local_digest, read_identical_file};
+pub use upload::{MAX_INLINE_FILE_BYTES, compute_local_digest, read_identical_file};
 
 use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::{Result, WithPath};

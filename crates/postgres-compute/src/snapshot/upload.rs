@@ -19,7 +19,7 @@ use super::{MetadataStore, run_blocking};
 use crate::error::{Result, WithPath};
 
 /// Files up to this length are inline, until one set has [`MAX_INLINE_TOTAL_BYTES`] of them.
-const MAX_INLINE_FILE_BYTES: u64 = 64 << 10;
+pub const MAX_INLINE_FILE_BYTES: u64 = 64 << 10;
 const MAX_INLINE_TOTAL_BYTES: usize = 8 << 20;
 /// Two writes that are this far apart give different modification times on any file system.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);

@@ -6,16 +6,20 @@ use std::time::Duration;
 use surgepage_postgres_preload::log_patterns::LogPatterns;
 
 use super::REQUIRED_PATHS;
-use crate::error::Result;
+use crate::error::{ComputeError, Result};
 use crate::node::NodeContext;
 use crate::node::configuration_check::is_configuration_file;
 use crate::snapshot::{
-    Contents, FileKind, FileSet, ListedFile, PIECE_BYTES, list_node_files, run_blocking,
+    Contents, FileKind, FileSet, ListedFile, MAX_INLINE_FILE_BYTES, PIECE_BYTES, list_node_files,
+    run_blocking,
 };
 
 /// How long a file must stay absent to count as deleted. By then a rename is complete, and a
 /// recursive removal of the data directory has reached one of PostgreSQL's files.
 const DELETION_DELAY: Duration = Duration::from_millis(250);
+
+/// How long a save waits for the archive to take the files that are too large for the log.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the successor of `published`. Unchanged pieces keep their chunks in `reusable`. Large
 /// files are not uploaded: they come from `large_files` at a checkpoint, and else stay unchanged.
@@ -48,7 +52,21 @@ async fn upload_listed_files(
     let directory = data_directory.clone();
     let (small, large) =
         run_blocking(move || Ok(separate_large_files(&directory, listed_files))).await?;
+    let (medium, mut large): (Vec<_>, Vec<_>) =
+        large.into_iter().partition(|file| file.length <= Some(PIECE_BYTES));
     let mut files = store.upload_files(data_directory, &small, reusable).await?;
+    let timeout = if large_files.is_some() { Duration::MAX } else { UPLOAD_TIMEOUT };
+    let upload =
+        tokio::time::timeout(timeout, store.upload_files(data_directory, &medium, reusable));
+    // They wait like large files while the archive fails.
+    let is_deferred = match upload.await {
+        Ok(Err(ComputeError::Archive(_))) | Err(_) if large_files.is_none() => true,
+        result => result
+            .map_err(std::io::Error::from)?
+            .map(|uploaded| files.extend(uploaded))
+            .map(|()| false)?,
+    };
+    large.extend(medium.into_iter().filter(|_| is_deferred));
     let mut has_unsaved_file = large_files.is_none();
     for file in large {
         match large_files.unwrap_or(published).get(&file.path) {
@@ -66,7 +84,8 @@ async fn upload_listed_files(
             Err(error) => error.kind() == std::io::ErrorKind::PermissionDenied,
         };
         // A large file may have been renamed to one that is not saved yet.
-        let may_be_renamed = has_unsaved_file && contents.get_pieces().len() > 1;
+        let may_be_renamed = (has_unsaved_file && contents.get_pieces().len() > 1)
+            || (is_deferred && contents.list_chunks().next().is_some());
         if is_unreadable || may_be_renamed || REQUIRED_PATHS.contains(&path.as_str()) {
             if large_files.is_some() {
                 tracing::warn!(file = path, "cannot read a file; later nodes get its last version");
@@ -77,13 +96,13 @@ async fn upload_listed_files(
     Ok(files)
 }
 
-/// Splits `files` into those to save at once, and large ones that the configuration does not name,
-/// whether directly or through another file.
+/// Splits `files` into those to save at once, and those that need the archive and that the
+/// configuration does not name, whether directly or through another file.
 fn separate_large_files(
     data_directory: &Path,
     files: Vec<ListedFile>,
 ) -> (Vec<ListedFile>, Vec<ListedFile>) {
-    let is_large = |file: &ListedFile| file.length > Some(PIECE_BYTES);
+    let is_large = |file: &ListedFile| file.length > Some(MAX_INLINE_FILE_BYTES);
     let (mut selected, mut others): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| is_configuration_file(&file.path));
     let mut index = 0;

@@ -3,8 +3,6 @@
 use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
-use std::sync::mpsc;
-use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
@@ -177,21 +175,24 @@ fn upload_of_a_large_file_delays_no_checkpoint() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ALTER SYSTEM waits for the upload of another file")]
-fn upload_of_a_large_file_delays_no_other_save() {
-    let change_setting = || -> Result<bool> {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
-        publish_snapshot(&database.start_node(&[])?)?;
-        let archive = SilentArchive::new(&database)?;
-        let primary = archive.start_node(&database, &[])?;
-        write_random_file(&primary, "report.csv", 200_000)?;
-        let (mut session, (sender, receiver)) =
-            (Session::connect(&primary.endpoint)?, mpsc::channel());
-        std::thread::spawn(move || sender.send(session.run_sql("alter system set jit = off")));
-        receiver.recv_timeout(Duration::from_secs(10)).map_or(Ok(false), |rows| rows.map(|_| true))
-    };
-    let has_returned = change_setting().unwrap();
-    assert!(has_returned, "known issue: ALTER SYSTEM waits for the upload of another file");
+fn upload_of_a_large_file_delays_no_other_save() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let first = database.start_node(&[])?;
+    let expected_file = write_random_file(&first, "old.csv", 200_000)?;
+    publish_snapshot(&first)?;
+    let archive = SilentArchive::new(&database)?;
+    let second = archive.start_node(&database, &[])?;
+    write_random_file(&second, "report.csv", 200_000)?;
+    let directory = second.get_data_directory();
+    fs::rename(directory.join("old.csv"), directory.join("new.csv"))?;
+    second.endpoint.run_sql("alter system set jit = off")?;
+    drop(second);
+
+    // The renamed file keeps its old name until the archive has it under the new one.
+    let third = archive.start_node(&database, &[])?;
+    assert_eq!(third.endpoint.run_sql("show jit")?, "off");
+    assert!(fs::read(third.get_data_directory().join("old.csv"))? == expected_file);
+    Ok(())
 }
 
 #[test]
