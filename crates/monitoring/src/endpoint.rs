@@ -75,17 +75,28 @@ pub fn spawn_endpoint(config: &ClusterConfig, node: NodeId) -> io::Result<()> {
         )));
     }
     let client = runtime.block_on(async { Client::new(config) })?.with_timeout(STATUS_TIMEOUT);
+    let answer = move |path| answer_request(path, client.clone(), node);
     std::thread::Builder::new()
         .name("monitoring".to_owned())
-        .spawn(move || runtime.block_on(accept_connections(listener, acceptor, client, node)))?;
+        .spawn(move || runtime.block_on(serve_endpoint(listener, acceptor, answer)))?;
     Ok(())
 }
 
-async fn accept_connections(
+/// The answer to a request for a path.
+pub enum Answer {
+    /// Text in the OpenMetrics format.
+    Metrics(String),
+    /// The result of a health check, with the reason of a failure.
+    Check(Result<(), String>),
+    /// The paths that exist.
+    UnknownPath(&'static str),
+}
+
+/// Answers each request at `listener` with the result of `answer` for its path. It never returns.
+pub async fn serve_endpoint<Reply: Future<Output = Answer> + Send + 'static>(
     listener: TcpListener,
     acceptor: Option<HttpsAcceptor>,
-    client: Client,
-    node: NodeId,
+    answer: impl Fn(String) -> Reply + Clone + Send + 'static,
 ) {
     let mut connections = SocketTasks::new(MAX_CONNECTIONS);
     loop {
@@ -99,7 +110,7 @@ async fn accept_connections(
         };
         match result {
             Ok((stream, _)) => connections.spawn_task(stream, |stream| {
-                let connection = serve_connection(stream, acceptor.clone(), client.clone(), node);
+                let connection = serve_connection(stream, acceptor.clone(), answer.clone());
                 tokio::time::timeout(CONNECTION_TIMEOUT, connection)
             }),
             Err(error) => {
@@ -110,50 +121,41 @@ async fn accept_connections(
     }
 }
 
-async fn serve_connection(
+async fn serve_connection<Reply: Future<Output = Answer>>(
     stream: TcpStream,
     acceptor: Option<HttpsAcceptor>,
-    client: Client,
-    node: NodeId,
+    answer: impl Fn(String) -> Reply,
 ) -> io::Result<()> {
     match acceptor {
-        Some(acceptor) => serve_http(acceptor.accept_stream(stream).await?, &client, node).await,
-        None => serve_http(stream, &client, node).await,
+        Some(acceptor) => serve_http(acceptor.accept_stream(stream).await?, answer).await,
+        None => serve_http(stream, answer).await,
     }
 }
 
-async fn serve_http(
+async fn serve_http<Reply: Future<Output = Answer>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    client: &Client,
-    node: NodeId,
+    answer: impl Fn(String) -> Reply,
 ) -> io::Result<()> {
-    let service = service_fn(|request: Request<_>| async move {
-        Ok::<_, Infallible>(handle_request(request.uri().path(), client, node).await)
+    let service = service_fn(move |request: Request<_>| {
+        let reply = answer(request.uri().path().to_owned());
+        async { Ok::<_, Infallible>(build_response(reply.await)) }
     });
     let connection =
         http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
     connection.await.map_err(io::Error::other)
 }
 
-async fn handle_request(path: &str, client: &Client, node: NodeId) -> Response<String> {
-    if !["/metrics", "/healthz", "/readyz", "/readyz/node"].contains(&path) {
-        let text = "the paths are /metrics, /healthz, /readyz and /readyz/node\n".to_owned();
-        return build_response(StatusCode::NOT_FOUND, TEXT_CONTENT_TYPE, text);
+async fn answer_request(path: String, client: Client, node: NodeId) -> Answer {
+    if !["/metrics", "/healthz", "/readyz", "/readyz/node"].contains(&path.as_str()) {
+        return Answer::UnknownPath("/metrics, /healthz, /readyz and /readyz/node");
     }
-    let result = match (path, fetch_snapshot(client, node).await) {
+    Answer::Check(match (path.as_str(), fetch_snapshot(&client, node).await) {
         (_, Err(error)) => Err(error.to_string()),
-        ("/metrics", Ok(snapshot)) => {
-            return build_response(StatusCode::OK, METRICS_CONTENT_TYPE, snapshot.encode_metrics());
-        }
-        ("/readyz", Ok(snapshot)) => check_cluster_readiness(client, &snapshot, node).await,
+        ("/metrics", Ok(snapshot)) => return Answer::Metrics(snapshot.encode_metrics()),
+        ("/readyz", Ok(snapshot)) => check_cluster_readiness(&client, &snapshot, node).await,
         ("/readyz/node", Ok(snapshot)) => snapshot.check_readiness(),
         (_, Ok(_)) => Ok(()),
-    };
-    let (status, text) = match result {
-        Ok(()) => (StatusCode::OK, "ok".to_owned()),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason),
-    };
-    build_response(status, TEXT_CONTENT_TYPE, text + "\n")
+    })
 }
 
 /// Fails with one line for each reason why the node is not ready, the cluster cannot take writes or
@@ -172,11 +174,17 @@ async fn check_cluster_readiness(
     if reasons.is_empty() { Ok(()) } else { Err(Vec::from_iter(reasons).join("\n")) }
 }
 
-fn build_response(
-    status: StatusCode,
-    content_type: &'static str,
-    body: String,
-) -> Response<String> {
+fn build_response(answer: Answer) -> Response<String> {
+    let (status, content_type, body) = match answer {
+        Answer::Metrics(text) => (StatusCode::OK, METRICS_CONTENT_TYPE, text),
+        Answer::Check(Ok(())) => (StatusCode::OK, TEXT_CONTENT_TYPE, "ok\n".to_owned()),
+        Answer::Check(Err(reason)) => {
+            (StatusCode::SERVICE_UNAVAILABLE, TEXT_CONTENT_TYPE, reason + "\n")
+        }
+        Answer::UnknownPath(paths) => {
+            (StatusCode::NOT_FOUND, TEXT_CONTENT_TYPE, format!("the paths are {paths}\n"))
+        }
+    };
     let mut response = Response::new(body);
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));

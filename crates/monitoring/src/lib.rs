@@ -6,4 +6,4 @@ pub mod metrics;
 pub mod top;
 pub mod warning_log;
 
-pub use endpoint::spawn_endpoint;
+pub use endpoint::{Answer, serve_endpoint, spawn_endpoint};

@@ -19,7 +19,10 @@ mod xlog_record;
 
 pub use error::ComputeError;
 pub use import::Backup;
-pub use node::{ComputeNode, NodeOptions, Role, request_promotion};
+pub use node::{
+    ComputeNode, FailoverOptions, Member, MemberStatus, NodeOptions, Role, request_promotion,
+    run_automatic_node,
+};
 pub use replication::{
     ConnectionParameters, StreamOptions, end_stream, is_server_stopped, stream_wal,
 };

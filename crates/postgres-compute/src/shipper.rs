@@ -13,6 +13,7 @@ use surgepage_format::Position;
 use surgepage_postgres::large_record::{MAX_PART_BYTES, encode_parts};
 use surgepage_postgres::{WalCutter, WalIdentity, create_padding_tail};
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::failover::FenceCondition;
 use surgepage_protocol::control::log::DeclareLogTail;
 use surgepage_protocol::message::MAX_BATCH_BYTES;
 
@@ -61,17 +62,21 @@ pub struct WalShipper {
 }
 
 impl WalShipper {
-    /// Fences every earlier writer.
+    /// Fences every earlier writer, if `condition` holds.
     pub async fn open(
         client: &Client,
         store: &MetadataStore,
         identity: WalIdentity,
+        condition: Option<FenceCondition>,
     ) -> Result<Self> {
         // The primary that has set a record in this epoch has recorded the epoch too.
         if store.read_complete_record().await?.is_none() {
             store.record_epoch(client).await?;
         }
-        let writer = client.open_persistent_exclusive_writer().await?;
+        let writer = match condition {
+            Some(condition) => client.replace_exclusive_writer(condition).await?,
+            None => client.open_persistent_exclusive_writer().await?,
+        };
         writer.keep_session_on_drop();
         let saved = find_last_record_end(Some(client), store, writer.get_initial_log_end()).await?;
         let cutter = WalCutter::new(identity, saved);

@@ -84,10 +84,6 @@ pub fn invalidate_new_pages(segment: &Segment, indexes: Range<u64>) {
     }
 }
 
-pub fn clear_cache() {
-    CACHE.get().map(PageCache::clear);
-}
-
 fn invalidate_page(key: PageKey, rule: InvalidationRule) {
     const FIRST_NORMAL_OBJECT_ID: u32 = 16384;
     if let Some(cache) = CACHE.get()

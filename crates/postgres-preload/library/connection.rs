@@ -29,6 +29,8 @@ unsafe extern "C" fn prepare_connection(port: Opaque, status: c_int) {
         // SAFETY: the arguments are forwarded unchanged.
         unsafe { previous_hook(port, status) };
     }
+    // SAFETY: PostgreSQL passes the process's `Port`.
+    unsafe { crate::isolation::check_connection(port) };
     missing_database::explain_connection_failure();
     // SAFETY: the variables are constant after the startup packet.
     if status == STATUS_OK && unsafe { am_walsender && !am_db_walsender } {

@@ -15,7 +15,7 @@ use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
 use crate::server_state::pause_for_test;
 use crate::{
-    agent, cache, file_journal, overlay, postgres, redo, slots, slru_history, unlogged, wal_history,
+    agent, file_journal, overlay, postgres, redo, slots, slru_history, unlogged, wal_history,
 };
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
@@ -260,7 +260,6 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
     unsafe {
         if CStr::from_ptr(path) == c"promote" {
             redo::keep_timeline();
-            cache::clear_cache();
             slots::load_primary_slots();
         }
         if slots::is_needed_after_promotion(CStr::from_ptr(path).to_bytes()) {

@@ -25,6 +25,10 @@ mod file_lengths;
 mod full_page_writes;
 mod heartbeat;
 mod hooks;
+#[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/hot_pages.rs"]
+mod hot_pages;
+mod isolation;
 mod libc;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/log_patterns.rs"]
@@ -43,6 +47,7 @@ mod parent_death;
 #[path = "../src/polling.rs"]
 mod polling;
 mod postgres;
+mod prewarm;
 mod primary_lease;
 mod read_ahead;
 mod read_consistency;

@@ -57,7 +57,7 @@ pub fn read_pages(
     let mut is_cached = cache::read_pages(segment, first_index, &mut pages);
     let is_miss = is_cached.contains(&false);
     if let Some(next_indexes) = read_ahead::record_read(segment, indexes.clone(), is_miss) {
-        start_read_ahead(segment, next_indexes)?;
+        start_read_ahead(segment, next_indexes, cache::start_fill())?;
     }
     if is_miss && read_ahead::wait_for_pages(segment.get_page_range(indexes)) {
         is_cached = cache::read_pages(segment, first_index, &mut pages);
@@ -258,8 +258,12 @@ fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> 
 }
 
 /// Requests the pages at `indexes` that are not cached, up to the first one that the file holds.
-fn start_read_ahead(segment: &Segment, indexes: Range<u64>) -> io::Result<()> {
-    let Some((cache, ticket)) = cache::start_fill() else { return Ok(()) };
+pub fn start_read_ahead(
+    segment: &Segment,
+    indexes: Range<u64>,
+    fill: Option<Fill>,
+) -> io::Result<()> {
+    let Some((cache, ticket)) = fill else { return Ok(()) };
     let is_missing = |&index: &u64| !cache.contains_page(segment.get_page_key(index));
     let Some(start) = indexes.clone().find(is_missing) else { return Ok(()) };
     let data_offset = segment.file.find_data(get_offset(start))?.unwrap_or(u64::MAX);

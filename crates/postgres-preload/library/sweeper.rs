@@ -1,8 +1,8 @@
 //! The background worker that removes pages from the overlay once no rule retains them.
 //!
 //! It finds them from the files' extents, so there is no list of retained pages that could overflow.
-//! Between pages it also saves the feedback of standbys, since a third worker would need a higher
-//! `max_worker_processes`.
+//! Between pages it also saves the feedback of standbys and prewarms the cache, since a third worker
+//! would need a higher `max_worker_processes`.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use crate::descriptor::Segment;
 use crate::overlay::sweep_next_page;
+use crate::prewarm::Prewarmer;
 use crate::restored_pages::are_pages_pending;
 use crate::unlogged::is_unlogged;
 use crate::worker::{is_shutdown_requested, run_worker_loop};
@@ -23,7 +24,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_run_sweeper(_argument: usize) {
-    let mut next_sweep_time = Instant::now();
+    let (mut next_sweep_time, mut prewarmer) = (Instant::now(), Prewarmer::default());
     run_worker_loop(|| {
         if !postgres::RecoveryInProgress() && !are_pages_pending() {
             slots::save_standby_feedback();
@@ -34,7 +35,8 @@ extern "C" fn surgepage_run_sweeper(_argument: usize) {
                 next_sweep_time = Instant::now() + pause;
             }
         }
-        slots::SAVE_INTERVAL
+        let is_prewarming = !are_pages_pending() && prewarmer.run_step();
+        if is_prewarming { Duration::ZERO } else { slots::SAVE_INTERVAL }
     });
 }
 

@@ -4,6 +4,7 @@
 //! The library's source is in `library/`. It knows PostgreSQL's files and memory, and nothing of
 //! the cluster: the agent holds every connection.
 
+pub mod hot_pages;
 pub mod log_patterns;
 pub mod message;
 pub mod page_cache;

@@ -27,6 +27,9 @@ pub const REPAIR_START_PATH: &str = "surgepage/repair-start";
 /// has caught up.
 pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
 
+/// A file whose modification time is when a primary stops accepting connections, if it exists.
+pub const SERVING_DEADLINE_PATH: &str = "surgepage/serving-deadline";
+
 /// The file to which the library appends a line for each file that PostgreSQL creates (`+PATH`),
 /// replaces (`=PATH`), has extended (`#PATH PAGE_COUNT`) or is about to remove (`-PATH`), and for each
 /// checkpoint that has removed the files of dropped relations (`@REDO_START`).

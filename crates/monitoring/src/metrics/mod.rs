@@ -1,11 +1,13 @@
 //! A node's status as OpenMetrics text. docs/monitoring.md lists the metrics.
 
+mod compute_node;
 mod log_replica;
 mod page_server;
 
 use std::collections::BTreeSet;
 use std::fmt;
 
+pub use compute_node::ComputeSnapshot;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -31,12 +33,7 @@ pub enum NodeSnapshot {
 impl NodeSnapshot {
     /// Returns the node's metrics in the OpenMetrics text format.
     pub fn encode_metrics(self) -> String {
-        let mut registry = Registry::default();
-        registry.register_collector(Box::new(self));
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
-            .expect("writing to a String cannot fail");
-        text
+        encode_collector(self)
     }
 
     /// Returns the problems that the node reports.
@@ -100,6 +97,15 @@ impl Collector for NodeSnapshot {
             }
         }
     }
+}
+
+fn encode_collector(collector: impl Collector) -> String {
+    let mut registry = Registry::default();
+    registry.register_collector(Box::new(collector));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a String cannot fail");
+    text
 }
 
 /// A metric's name, help text and value. A name that ends in `_total` is a counter.

@@ -127,9 +127,10 @@ pub async fn load_state(store: &MetadataStore, snapshot: &Snapshot) -> Result<Du
 /// its WAL. It needs the archive only if the log has no complete record.
 pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let NodeContext { store, durable_files, .. } = context;
-    match store.read_complete_record().await? {
-        Some(_) => archive_watcher::confirm_opened_archive(context).await?,
-        None => archive_watcher::confirm_archive(context).await?,
+    let has_complete_record = store.read_complete_record().await?.is_some();
+    match has_complete_record {
+        true => archive_watcher::confirm_opened_archive(context).await?,
+        false => archive_watcher::confirm_archive(context).await?,
     }
     let mut checked_digests = durable_files.checked_digests.lock().await;
     let mut published = durable_files.published.lock().await;
@@ -137,7 +138,7 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     let state = load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
     check_slots(context, &state.replication_files).await?;
     store.check_stream_end(context.client.get_saved_position().await?).await?;
-    context.metadata_backup.prepare_takeover().await?;
+    context.metadata_backup.prepare_takeover(has_complete_record).await?;
     let predecessor = find_predecessor(store).await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;
     store.check_stream_end(log_end).await?;

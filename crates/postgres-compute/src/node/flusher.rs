@@ -10,6 +10,7 @@ use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres::{Lsn, WalError};
+use surgepage_protocol::WriterId;
 use tokio::sync::{Mutex, Notify};
 
 use super::NodeContext;
@@ -48,7 +49,10 @@ impl WalFlusher {
         // One call resends the same request for as long as a takeover may last. A second call would
         // request another session, which a delayed copy of the first request could fence.
         let client = context.client.with_timeout(STALL_TIMEOUT);
-        let shipper = WalShipper::open(&client, &context.store, context.identity).await?;
+        let condition = context.member.get_run().fence_condition;
+        let shipper =
+            WalShipper::open(&client, &context.store, context.identity, condition).await?;
+        context.member.record_fence(WriterId(shipper.get_writer_id()));
         let (log_end, writer_id) = (shipper.get_initial_log_end(), shipper.get_writer_id());
         let directory = WalDirectory::open_for_writing(&context.data_directory, context.identity);
         let segment_bytes = context.identity.segment_bytes.into();
@@ -71,6 +75,11 @@ impl WalFlusher {
         Ok(Some(log_end) <= self.get_saved_position()
             || (self.writer.lock().await.as_ref())
                 .is_some_and(|writer| log_end <= writer.shipper.get_submitted_position()))
+    }
+
+    /// Returns whether a flush waits for the log.
+    pub fn is_flushing(&self) -> bool {
+        self.writer.try_lock().is_err()
     }
 
     /// Returns the end of this node's saved WAL, or `None` unless it has become the primary.

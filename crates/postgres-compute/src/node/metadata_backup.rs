@@ -167,8 +167,9 @@ impl MetadataBackup {
         })
     }
 
-    /// Copies the archive's newest snapshot and its WAL, before the node fences the primary.
-    pub async fn prepare_takeover(&self) -> Result<()> {
+    /// Runs before the node fences the primary. Unless the log replicas have the newest snapshot and
+    /// its WAL, it copies those. [`copy_saved_wal`] and the primary's first snapshot do so later.
+    pub async fn prepare_takeover(&self, has_replica_copy: bool) -> Result<()> {
         let log_end = self.client.get_saved_position().await?;
         let mut snapshot = self.store.load_snapshot(log_end).await?;
         snapshot.shutdown = None;
@@ -178,6 +179,9 @@ impl MetadataBackup {
         if !matches!(self.is_copy_current(snapshot.redo_start).await, Ok(true)) {
             // Otherwise another primary's WAL in the copy would make the old state appear current.
             self.copy.set_writer_id(None).await?;
+        }
+        if has_replica_copy {
+            return Ok(());
         }
         let update_copy = async {
             self.copy_wal(snapshot.redo_start..log_end).await?;

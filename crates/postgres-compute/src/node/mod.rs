@@ -11,6 +11,7 @@ mod configuration_check;
 mod directory;
 mod durable_files;
 mod earlier_epoch;
+mod failover;
 mod file_inventory;
 mod flusher;
 mod follower;
@@ -45,6 +46,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
+pub use failover::{FailoverOptions, Member, MemberStatus, run_automatic_node};
 pub(crate) use lease::watch_reader_xmin;
 use nix::sys::signal::Signal;
 pub use promotion::request_promotion;
@@ -116,10 +118,14 @@ pub struct NodeOptions {
     pub config_path: Option<PathBuf>,
     /// Whether a new archive may get the metadata in `directory` although a later primary has run.
     pub accepts_outdated_metadata: bool,
+    /// How the cluster knows the node.
+    pub member: Arc<Member>,
 }
 
 /// What the agent's tasks share.
 struct NodeContext {
+    member: Arc<Member>,
+    promotion_requests: promotion::PromotionRequests,
     client: Client,
     store: MetadataStore,
     identity: WalIdentity,
@@ -153,6 +159,8 @@ pub struct ComputeNode {
     start_position: Position,
     /// Whether the node started with the unlogged tables of a clean shutdown.
     has_shutdown_files: bool,
+    /// In the control file's order.
+    capacity_settings: [u32; 5],
     directory: NodeDirectory,
 }
 
@@ -220,6 +228,8 @@ impl ComputeNode {
     ) -> Result<Option<Self>> {
         let store = MetadataStore::open_lazily(config)?;
         let directory = NodeDirectory::create(&options.directory, &installation.account)?;
+        options.member.update_run(|run| (run.role, run.postmaster_id) = (Some(options.role), None));
+        options.member.start_reports(config, &directory.path)?;
         let page_cache = page_cache::create_cache(&directory.path, options.page_cache_size)?;
         let client = Client::with_state_directory(config, &directory.path)?;
         // PostgreSQL's buffers and local files hold the state of one log.
@@ -268,7 +278,10 @@ impl ComputeNode {
         let slru_history = SlruHistory::new(&store, &data_directory, &snapshot.files);
         let file_inventory = FileInventory::open(&data_directory, &snapshot)?;
         let publisher = Publisher::new(&store, &snapshot.files).await?.into();
+        let (promotion_requests, nominations) = promotion::PromotionRequests::create();
         let context = Arc::new(NodeContext {
+            member: options.member.clone(),
+            promotion_requests,
             client,
             store,
             identity,
@@ -289,6 +302,7 @@ impl ComputeNode {
             has_wal_receiver: watch::Sender::new(false),
             restored_wal_phase,
         });
+        options.member.update_run(|run| run.context = Arc::downgrade(&context));
         let mut tasks = JoinSet::new();
         let client = context.client.clone();
         tasks.spawn(async move { Err(client.wait_for_epoch_end().await.into()) });
@@ -376,6 +390,10 @@ impl ComputeNode {
             tasks.spawn(page_cache::protect_free_space(cache, directory.path.clone()));
         }
         let postmaster = launcher.spawn_postmaster(target, page_cache)?;
+        options.member.update_run(|run| run.postmaster_id = Some(postmaster.id));
+        let socket_path = directory.path.join(format!(".s.PGSQL.{}", options.port));
+        tasks.spawn(failover::monitor_server(context.clone(), socket_path));
+        tasks.spawn(failover::exchange_hot_pages(context.clone()));
         let promoter = promotion::Promoter {
             context: context.clone(),
             role: options.role,
@@ -383,7 +401,7 @@ impl ComputeNode {
             postmaster_id: postmaster.id,
             capacity_settings,
         };
-        tasks.spawn(promoter.serve_requests(promotion_listener));
+        tasks.spawn(promoter.serve_requests(promotion_listener, nominations));
         tasks.spawn(durable_files::save_edits(context.clone()));
         if options.role == Role::ReadNode && follows_stock_server {
             tasks.spawn(stream_snapshots::publish_restartpoints(context.clone()));
@@ -399,7 +417,15 @@ impl ComputeNode {
         tasks.spawn(wal_history::pin_retained_wal(context.clone()));
         tasks.spawn(slru_history::restore_old_segments(context.clone()));
 
-        Ok(Some(Self { postmaster, context, tasks, start_position, has_shutdown_files, directory }))
+        Ok(Some(Self {
+            postmaster,
+            context,
+            tasks,
+            start_position,
+            has_shutdown_files,
+            capacity_settings,
+            directory,
+        }))
     }
 
     /// Ends a node that has not reported that it is ready. A primary shuts down cleanly if it has,
@@ -502,6 +528,7 @@ impl ComputeNode {
 
     /// Starts a fast shutdown, which [`Self::wait_for_exit`] completes.
     pub fn request_shutdown(&self) {
+        self.context.member.update_run(|run| run.is_stopping = true);
         self.postmaster.send_signal(Signal::SIGINT);
     }
 
@@ -512,6 +539,7 @@ impl ComputeNode {
             Err(error) = wait_for_failure(&mut self.tasks) => return Err(error),
             result = self.postmaster.wait_for_exit() => result?,
         }
+        self.context.member.update_run(|run| run.is_stopping = true);
         self.tasks.shutdown().await;
         publisher::publish_shutdown_checkpoint(&self.context).await?;
         self.context.flusher.close_writer().await;

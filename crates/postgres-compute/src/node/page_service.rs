@@ -42,6 +42,8 @@ const SCAN_THREAD_COUNT: usize = 3;
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 const POLL_DURATION: Duration = Duration::from_micros(200);
 
+type SocketSender = mpsc::Sender<(net::UnixStream, ConnectionPermit)>;
+
 #[derive(Clone)]
 struct SharedState {
     context: Arc<NodeContext>,
@@ -53,14 +55,14 @@ struct SharedState {
 pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
     let state = SharedState { context, delayed_position: Arc::default() };
     let (listener, mut threads) = (LibraryListener::new(listener), JoinSet::new());
-    let mut senders = Vec::new();
     let thread_count = match count_polling_threads() {
         0 => 1,
         count => count.max(SCAN_THREAD_COUNT),
     };
-    for _ in 0..thread_count {
-        senders.push(spawn_thread(state.clone(), &mut threads).await?);
-    }
+    let spawned = (0..thread_count).map(|_| spawn_thread(state.clone(), &mut threads));
+    let (senders, ready): (Vec<_>, Vec<_>) = spawned.collect::<Result<_>>()?;
+    // Each thread waits for a silent node, so they connect at once. `threads` reports a failure.
+    futures_util::future::join_all(ready).await;
     let mut timer = tokio::time::interval(RECEIVE_DELAY);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut previous_saved, mut connection_count) = (Position(0), 0);
@@ -82,12 +84,12 @@ pub async fn serve_pages(listener: UnixListener, context: Arc<NodeContext>) -> R
     }
 }
 
-/// Starts a thread that runs until the returned sender is dropped. Waits until it has its
-/// connections.
-async fn spawn_thread(
+/// Starts a thread that runs until the returned sender is dropped. The receiver completes once it has
+/// its connections.
+fn spawn_thread(
     state: SharedState,
     threads: &mut JoinSet<Result<()>>,
-) -> Result<mpsc::Sender<(net::UnixStream, ConnectionPermit)>> {
+) -> Result<(SocketSender, oneshot::Receiver<()>)> {
     let ((sender, sockets), (result_sender, result)) = (mpsc::channel(64), oneshot::channel());
     let (ready_sender, ready) = oneshot::channel();
     let run_thread = move || {
@@ -97,9 +99,7 @@ async fn spawn_thread(
     let builder = std::thread::Builder::new().name("page-reader".to_owned());
     builder.spawn(move || drop(result_sender.send(run_thread())))?;
     threads.spawn(async { result.await.map_err(std::io::Error::other)? });
-    // `threads` reports a thread that has failed instead.
-    let _ = ready.await;
-    Ok(sender)
+    Ok((sender, ready))
 }
 
 async fn accept_sockets(

@@ -8,7 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -29,6 +29,9 @@ use super::{NodeOptions, Role, tls_fallback};
 use crate::error::{ComputeError, Result, refuse};
 
 pub const CONFIG_FILE_NAME: &str = "surgepage.conf";
+
+/// How long a postmaster may take to end as in a crash, before it is killed.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A checkpoint writes almost nothing. The library manages `full_page_writes` while it is not set.
 const DEFAULT_SETTINGS: &str = "\
@@ -338,8 +341,13 @@ impl Postmaster {
 impl Drop for Postmaster {
     fn drop(&mut self) {
         self.send_signal(Signal::SIGQUIT);
+        self.send_signal(Signal::SIGCONT);
+        let start_time = Instant::now();
         // The directory stays locked until the server is gone. It kills slow children after 5 s.
         while let Ok(None) = self.child.try_wait() {
+            if start_time.elapsed() >= EXIT_TIMEOUT {
+                self.send_signal(Signal::SIGKILL);
+            }
             std::thread::sleep(Duration::from_millis(5));
         }
     }

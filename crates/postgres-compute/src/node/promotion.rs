@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use surgepage_client::{ClientError, ServiceError};
 use surgepage_format::Position;
 use surgepage_postgres::wal::WAL_PAGE_BYTES;
 use surgepage_postgres_preload::message::ServerPhase;
+use surgepage_protocol::control::failover::FenceCondition;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::directory::DATA_DIRECTORY_NAME;
 use super::promotion_check::prepare_promotion;
@@ -55,20 +57,83 @@ pub struct Promoter {
     pub capacity_settings: [u32; 5],
 }
 
+type Nomination = (FenceCondition, oneshot::Sender<Result<Position>>);
+
+/// Gives the [`Promoter`] the nominations of the node.
+pub struct PromotionRequests(mpsc::Sender<Nomination>);
+
+impl PromotionRequests {
+    pub fn create() -> (Self, mpsc::Receiver<Nomination>) {
+        let (sender, receiver) = mpsc::channel(1);
+        (Self(sender), receiver)
+    }
+
+    /// Like [`request_promotion`], but fences the primary only if `condition` holds.
+    pub async fn promote_nominee(&self, condition: FenceCondition) -> Result<Position> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.send((condition, sender)).await.map_err(io::Error::other)?;
+        receiver.await.map_err(io::Error::other)?
+    }
+}
+
+/// Returns whether `error` reports that the condition of a fence did not hold, or that a later
+/// session has fenced the node's own.
+pub fn is_fence_refusal(error: &ComputeError) -> bool {
+    matches!(error, ComputeError::Client(ClientError::Service(ServiceError::Fenced { .. })))
+}
+
 impl Promoter {
-    pub async fn serve_requests(mut self, listener: UnixListener) -> Result<()> {
+    pub async fn serve_requests(
+        mut self,
+        listener: UnixListener,
+        mut nominations: mpsc::Receiver<Nomination>,
+    ) -> Result<()> {
         loop {
-            let mut socket = super::listener::accept_connection(&listener).await;
-            if socket.read_u8().await.is_ok() {
-                let result = self.promote_node().await.map_err(|error| error.to_string());
-                // The promotion stands even if its requester has gone.
-                let _ =
-                    socket.write_all(&serde_json::to_vec(&result).map_err(io::Error::from)?).await;
+            // A promotion stands even if its requester has gone.
+            tokio::select! {
+                socket = super::listener::accept_connection(&listener) => self.serve_request(socket).await?,
+                Some((condition, sender)) = nominations.recv() => {
+                    let _ = sender.send(self.promote_node(Some(condition)).await);
+                }
+            }
+            let member = &self.context.member;
+            if self.role != Role::Primary && member.get_run().writer.is_some() {
+                if member.failover.is_some() {
+                    refuse!("the takeover has failed after its fence");
+                }
+                member.update_run(|run| run.writer = None);
             }
         }
     }
 
-    async fn promote_node(&mut self) -> Result<Position> {
+    async fn serve_request(&mut self, mut socket: UnixStream) -> Result<()> {
+        if socket.read_u8().await.is_ok() {
+            let result = self.replace_any_primary().await.map_err(|error| error.to_string());
+            let _ = socket.write_all(&serde_json::to_vec(&result).map_err(io::Error::from)?).await;
+        }
+        Ok(())
+    }
+
+    /// The checks hold only for the primary that preceded them, so they are repeated for a later one.
+    async fn replace_any_primary(&mut self) -> Result<Position> {
+        loop {
+            let condition = match self.context.client.find_fence_condition().await {
+                Ok(condition) => condition,
+                Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
+            };
+            match self.promote_node(condition).await {
+                Err(error)
+                    if is_fence_refusal(&error)
+                        && self.context.member.get_run().writer.is_none() =>
+                {
+                    tracing::warn!(%error, "repeating the promotion");
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn promote_node(&mut self, condition: Option<FenceCondition>) -> Result<Position> {
         match self.role {
             Role::ReadNode => {}
             Role::Primary => refuse!("the node is already the primary"),
@@ -81,6 +146,7 @@ impl Promoter {
             Ok(promotion) => promotion,
             Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
         };
+        self.context.member.update_run(|run| run.fence_condition = condition);
         let log_end = retry_takeover(&self.context).await?;
         if let Err(error) = self.end_recovery(log_end).await {
             durable_files::abandon_takeover(&self.context).await;

@@ -91,6 +91,11 @@ fn check_server(data_directory: &Path, capacity_settings: [u32; 5]) -> Result<()
     if !is_postmaster_ready(data_directory) {
         refuse!("the node is starting or stopping");
     }
+    check_capacity(data_directory, capacity_settings)
+}
+
+/// Fails if replay is paused because the primary's settings are above `capacity_settings`.
+pub fn check_capacity(data_directory: &Path, capacity_settings: [u32; 5]) -> Result<()> {
     // A read that overlaps PostgreSQL's write fails its CRC. Replay then finds the same problem.
     let minimums = ControlFile::read(data_directory).map(|file| file.list_capacity_settings());
     for ((name, minimum), value) in minimums.into_iter().flatten().zip(capacity_settings) {

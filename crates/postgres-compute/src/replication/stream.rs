@@ -72,8 +72,9 @@ async fn run_stream(
     }
     saved_wal.store.store_stream_end(None).await?;
 
-    let shipper = shipper
-        .insert(WalShipper::open(&saved_wal.client, &saved_wal.store, saved_wal.identity).await?);
+    let shipper = shipper.insert(
+        WalShipper::open(&saved_wal.client, &saved_wal.store, saved_wal.identity, None).await?,
+    );
     shipper.minimal_wal = WalSummary::new(&control_file);
     let mut log = LogReader::new(Some(&saved_wal.client), &saved_wal.store, saved_wal.start);
     while shipper.minimal_wal.has_minimal_level && log.get_position() < shipper.get_saved_position()

@@ -128,6 +128,12 @@ impl PageCache {
         is_hit
     }
 
+    /// Iterates over the partitions, each with the pages that it had a moment ago.
+    pub fn iterate_partition_keys(&self) -> impl Iterator<Item = Vec<PageKey>> {
+        (0..self.index.partition_count)
+            .map(|partition| self.index.run_locked(partition, |index| index.list_keys()))
+    }
+
     /// Begins a fill.
     pub fn take_ticket(&self) -> FillTicket {
         FillTicket(self.index.get_clock().fetch_add(1, SeqCst) + 1)

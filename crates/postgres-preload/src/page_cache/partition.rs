@@ -82,6 +82,11 @@ impl Partition<'_> {
         self.remove_entry(key);
     }
 
+    pub fn list_keys(&self) -> Vec<PageKey> {
+        let slots = self.slots[..self.header.used_slot_count as usize].iter();
+        slots.filter(|slot| slot.is_linked).map(|slot| slot.key).collect()
+    }
+
     /// Invalidates every key.
     pub fn clear(&mut self, time: u64) {
         self.header.clear_time = time;

@@ -82,7 +82,9 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         (None, false) => (Role::Primary, "primary"),
     };
     let timeout = timeout.map(Into::into);
+    let address = format!("{listen}:{port}");
     let options = NodeOptions {
+        member: surgepage_postgres_compute::Member::new(address.clone(), address, None)?,
         directory,
         role,
         listen_addresses: listen,

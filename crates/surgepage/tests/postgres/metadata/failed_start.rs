@@ -200,32 +200,21 @@ fn stalled_promotion_replaces_a_primary_with_higher_capacity_settings() -> Resul
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stalled promotion exits for lack of capacity")]
-fn stalled_promotion_replaces_a_primary_that_uses_its_higher_capacity() {
-    let run_scenario = || -> Result<bool> {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(true) };
-        let _old_primary = database.start_node(&[])?;
-        let delay = std::time::Duration::from_secs(3600);
-        let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
-        assert_eq!(node.endpoint.run_sql("show max_prepared_transactions")?, "0");
-        let directory = node.endpoint.socket_directory.clone();
-        let promotion = database
-            .runtime
-            .spawn(async move { surgepage_postgres_compute::request_promotion(&directory).await });
-        wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
-        let primary = database.start_node(&["-cmax_prepared_transactions=1"])?;
-        primary.endpoint.run_sql("begin; create table t (); prepare transaction 'p'")?;
-        node.end_fence_delay();
-        let has_failed = database.runtime.block_on(promotion)?.is_err();
-        if has_failed {
-            wait_until("the node reports the overflow", || {
-                Ok(node.read_log().contains("maximum number of prepared transactions reached"))
-            })?;
-        }
-        Ok(has_failed)
-    };
-    assert!(
-        !run_scenario().unwrap(),
-        "known issue: a stalled promotion exits for lack of capacity"
-    );
+fn stalled_promotion_spares_a_primary_that_uses_its_higher_capacity() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let _old_primary = database.start_node(&[])?;
+    let delay = std::time::Duration::from_secs(3600);
+    let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
+    assert_eq!(node.endpoint.run_sql("show max_prepared_transactions")?, "0");
+    let directory = node.endpoint.socket_directory.clone();
+    let promotion = database
+        .runtime
+        .spawn(async move { surgepage_postgres_compute::request_promotion(&directory).await });
+    wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
+    let primary = database.start_node(&["-cmax_prepared_transactions=1"])?;
+    primary.endpoint.run_sql("begin; create table t (); prepare transaction 'p'")?;
+    node.end_fence_delay();
+    assert!(database.runtime.block_on(promotion)?.is_err());
+    assert_eq!(primary.endpoint.run_sql("commit prepared 'p'; select count(*) from t")?, "0");
+    Ok(())
 }

@@ -1,0 +1,106 @@
+//! Notices that PostgreSQL hangs under a running agent, and that a primary is cut off from the log.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use surgepage_postgres_preload::message::SERVING_DEADLINE_PATH;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::Member;
+use crate::error::Result;
+use crate::node::NodeContext;
+use crate::symbolic_links::open_without_links;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// The library's heartbeats are at most this far apart, unless one waits for a flush.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
+/// Each probe costs PostgreSQL a process.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// PostgreSQL answers this before it authenticates, and logs no error if the connection then ends.
+const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+
+/// Runs beside a postmaster that listens at `socket_path`.
+pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> Result<()> {
+    let probe_time = watch::Sender::new(Instant::now());
+    let send_probes = async {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            while probe_server(&socket_path).await.is_err() {
+                sleep(SAMPLE_INTERVAL).await;
+            }
+            probe_time.send_replace(Instant::now());
+        }
+    };
+    let sample_progress = async {
+        let (mut last_progress, mut progress_time) = (None, Instant::now());
+        let mut passed_deadline = None;
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            let progress = (context.heartbeat.borrow().count, context.flusher.get_saved_position());
+            // A server that waits for the log, as under pushback, does not hang.
+            if last_progress.replace(progress) != Some(progress) || context.flusher.is_flushing() {
+                progress_time = Instant::now();
+            }
+            let hang_duration = (progress_time.elapsed().saturating_sub(HEARTBEAT_INTERVAL))
+                .max(probe_time.borrow().elapsed().saturating_sub(PROBE_INTERVAL));
+            context.member.update_run(|run| run.hang_duration = hang_duration);
+            let run = context.member.get_run();
+            if let Some((deadline, postmaster_id)) = run.serving_deadline.zip(run.postmaster_id)
+                && deadline <= Instant::now()
+                && passed_deadline.replace(deadline) != Some(deadline)
+            {
+                tracing::warn!("the log does not confirm this primary, so its sessions are closed");
+                if let Err(error) = signal_children(postmaster_id, Signal::SIGWINCH) {
+                    tracing::warn!(%error, "cannot close the sessions");
+                }
+            }
+        }
+    };
+    tokio::select! {
+        result = send_probes => result,
+        result = sample_progress => result,
+    }
+}
+
+/// Succeeds once the postmaster has accepted a connection, and a new process of it has answered.
+async fn probe_server(socket_path: &Path) -> io::Result<()> {
+    let mut socket = UnixStream::connect(socket_path).await?;
+    socket.write_all(&SSL_REQUEST).await?;
+    socket.read_u8().await.map(drop)
+}
+
+/// Lets the primary keep its sessions and accept new ones until `deadline`.
+pub fn extend_serving_deadline(member: &Member, deadline: Instant) {
+    member.update_run(|run| run.serving_deadline = run.serving_deadline.map(|_| deadline));
+    let Some(context) = member.get_run().context.upgrade() else { return };
+    let path = context.data_directory.join(SERVING_DEADLINE_PATH);
+    let time = SystemTime::now() + deadline.saturating_duration_since(Instant::now());
+    let file = open_without_links(File::options().append(true).create(true), &path);
+    if let Err(error) = file.and_then(|file| file.set_modified(time)) {
+        tracing::warn!(%error, path = %path.display(), "cannot write the serving deadline");
+    }
+}
+
+/// Each of PostgreSQL's processes has a process group of its own.
+fn signal_children(parent_id: Pid, signal: Signal) -> io::Result<()> {
+    let parent_id = parent_id.to_string();
+    for entry in fs::read_dir("/proc")?.flatten() {
+        if let Ok(id) = entry.file_name().to_string_lossy().parse()
+            && let Ok(text) = fs::read_to_string(entry.path().join("stat"))
+            && let Some((_, fields)) = text.rsplit_once(") ")
+            && fields.split(' ').nth(1) == Some(&parent_id)
+        {
+            // The process may have ended.
+            let _ = kill(Pid::from_raw(id), signal);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,247 @@
+//! Runs a node whose role the log's leader decides: a read node that takes over when it is
+//! nominated, and that starts again as a read node after any failure or after its replacement.
+
+mod health;
+mod hot_pages;
+mod member;
+
+use std::io;
+use std::time::Duration;
+
+pub(super) use health::monitor_server;
+pub(super) use hot_pages::exchange_hot_pages;
+pub use member::{FailoverOptions, Member, MemberStatus};
+use surgepage_config::ClusterConfig;
+use surgepage_postgres::Lsn;
+use surgepage_postgres_process::Installation;
+use surgepage_protocol::backoff::Backoff;
+use surgepage_protocol::control::failover::{Directive, FenceCondition, MAX_HANG_DURATION};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::directory::NodeDirectory;
+use super::postmaster::is_postmaster_ready;
+use super::promotion::is_fence_refusal;
+use super::promotion_check::check_capacity;
+use super::{ComputeNode, NodeContext, NodeOptions, Role};
+use crate::error::{ComputeError, Result, refuse};
+use crate::snapshot::MetadataStore;
+
+/// The delay before a node that has failed to start or to take over tries again.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Why a run of PostgreSQL has ended without a failure.
+enum RunOutcome {
+    Stopped,
+    /// The node has lost its session.
+    Replaced,
+    /// The node is nominated, but only a start as the primary keeps everything.
+    Nominated(FenceCondition),
+}
+
+struct Supervisor<'a, OnReady> {
+    config: &'a ClusterConfig,
+    installation: &'a Installation,
+    options: &'a NodeOptions,
+    stop_request: watch::Receiver<bool>,
+    /// Present until the node has been ready once.
+    on_ready: Option<OnReady>,
+    backoff: Backoff,
+}
+
+/// Runs a node with [`FailoverOptions`] until `stop_request` is true, and shuts it down cleanly.
+/// `options.role` is ignored. It calls `on_ready` when the node first accepts connections. Only a
+/// failure before that, as for a bad option, ends it.
+pub async fn run_automatic_node(
+    config: &ClusterConfig,
+    installation: &Installation,
+    options: &NodeOptions,
+    stop_request: watch::Receiver<bool>,
+    on_ready: impl FnOnce(&ComputeNode, Role) -> io::Result<()>,
+) -> Result<()> {
+    MetadataStore::open_lazily(config)?;
+    let directory = NodeDirectory::create(&options.directory, &installation.account)?;
+    options.member.start_reports(config, &directory.path)?;
+    drop(directory);
+    let (on_ready, backoff) = (Some(on_ready), RETRY_BACKOFF);
+    Supervisor { config, installation, options, stop_request, on_ready, backoff }.supervise().await
+}
+
+impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnReady> {
+    async fn supervise(mut self) -> Result<()> {
+        let (member, mut nomination, mut delay) = (&self.options.member, None, Duration::ZERO);
+        loop {
+            if nomination.is_none() {
+                tokio::select! {
+                    result = self.wait_for_role(std::mem::take(&mut delay)) => nomination = result?,
+                    () = self.wait_for_stop() => return Ok(()),
+                }
+            }
+            let mut has_opened = false;
+            let result = self.run_server(nomination.take(), &mut has_opened).await;
+            // PostgreSQL exits with this status after the crash of one of its processes.
+            let has_crashed = matches!(&result, Err(ComputeError::PostgresExited(status)) if status.code() == Some(1));
+            member.end_run(has_crashed);
+            match result {
+                Ok(RunOutcome::Stopped) => return Ok(()),
+                result if *self.stop_request.borrow() => return result.map(drop),
+                Ok(RunOutcome::Nominated(condition)) => nomination = Some(condition),
+                Ok(RunOutcome::Replaced) => tracing::warn!("another node has taken over"),
+                Err(error) if has_opened || is_fence_refusal(&error) => {
+                    tracing::warn!(%error, "the node has stopped, and starts again")
+                }
+                Err(error) if self.on_ready.is_some() && !is_transient(&error) => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    delay = self.backoff.take_delay();
+                    tracing::error!(%error, ?delay, "the node cannot start; retrying");
+                    member.record_failure(&error, delay);
+                }
+            }
+        }
+    }
+
+    /// Returns the node's nomination, or `None` if it starts as a read node.
+    async fn wait_for_role(&self, delay: Duration) -> Result<Option<FenceCondition>> {
+        let wait_for_directive = || {
+            self.options.member.wait_for_directive(|directive| match directive {
+                Directive::Wait => None,
+                Directive::Follow => Some(None),
+                Directive::TakeOver(condition) => Some(Some(condition)),
+            })
+        };
+        sleep(delay).await;
+        if self.on_ready.is_some() {
+            let limit = self.options.timeout.unwrap_or(Duration::MAX);
+            let Ok(result) = timeout(limit, wait_for_directive()).await else {
+                refuse!(
+                    "the log's leader did not give the node a role within {limit:?} (see --timeout)"
+                );
+            };
+            return result;
+        }
+        loop {
+            if let Ok(nomination) = wait_for_directive().await {
+                return Ok(nomination);
+            }
+        }
+    }
+
+    async fn wait_for_stop(&self) {
+        let _ = self.stop_request.clone().wait_for(|is_requested| *is_requested).await;
+    }
+
+    async fn run_server(
+        &mut self,
+        nomination: Option<FenceCondition>,
+        has_opened: &mut bool,
+    ) -> Result<RunOutcome> {
+        let (member, role) =
+            (&self.options.member, nomination.map_or(Role::ReadNode, |_| Role::Primary));
+        let options = NodeOptions { role, ..self.options.clone() };
+        member.update_run(|run| run.fence_condition = nomination);
+        let start =
+            ComputeNode::start(self.config, self.installation, &options, self.wait_for_stop());
+        let node = tokio::select! {
+            node = start => node?,
+            () = member.wait_for_replacement() => return Ok(RunOutcome::Replaced),
+        };
+        let Some(mut node) = node else { return Ok(RunOutcome::Stopped) };
+        (*has_opened, self.backoff) = (true, RETRY_BACKOFF);
+        tracing::info!(?role, "the node is ready");
+        self.on_ready.take().map_or(Ok(()), |on_ready| on_ready(&node, role))?;
+        let (context, capacity_settings) = (node.context.clone(), node.capacity_settings);
+        tokio::select! {
+            biased;
+            () = self.wait_for_stop() => {}
+            result = node.wait_for_exit() => return result.map(|()| RunOutcome::Stopped),
+            // A shutdown that a signal to PostgreSQL has begun closes the session too.
+            () = member.wait_for_replacement() => {
+                let is_stopping = member.get_run().is_stopping;
+                return Ok(if is_stopping { RunOutcome::Stopped } else { RunOutcome::Replaced });
+            }
+            Err(error) = watch_server(&context, capacity_settings) => return Err(error),
+            Some(condition) = self.promote_when_nominated(&context) => {
+                return Ok(RunOutcome::Nominated(condition));
+            }
+        }
+        node.request_shutdown();
+        tokio::select! {
+            biased;
+            result = node.wait_for_exit() => result?,
+            // The shutdown has taken longer than `failover_after`, as with a silent archive.
+            () = member.wait_for_replacement() => {}
+        }
+        Ok(RunOutcome::Stopped)
+    }
+
+    /// Returns `None` once the node has a session, or the nomination for which it must start anew.
+    async fn promote_when_nominated(&self, context: &NodeContext) -> Option<FenceCondition> {
+        let (member, mut backoff) = (&self.options.member, RETRY_BACKOFF);
+        while member.get_run().writer.is_none() {
+            let nomination = member.wait_for_directive(|directive| match directive {
+                Directive::TakeOver(condition) => Some(condition),
+                _ => None,
+            });
+            let Ok(condition) = nomination.await else { continue };
+            tracing::info!(replaced_writer = %condition.replaced_writer, "the node is nominated");
+            let result = match has_shutdown_files_to_keep(context).await {
+                Ok(true) => return Some(condition),
+                Ok(false) => context.promotion_requests.promote_nominee(condition).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(log_end) => tracing::info!(lsn = %Lsn(log_end), "the node is the primary"),
+                Err(error) if is_fence_refusal(&error) => {
+                    tracing::info!(%error, "the node stays a read node")
+                }
+                Err(error) => {
+                    let delay = backoff.take_delay();
+                    tracing::error!(%error, ?delay, "the node cannot take over");
+                    member.record_failure(&error, delay);
+                    sleep(delay).await;
+                }
+            }
+        }
+        None
+    }
+}
+
+/// Fails once only a restart helps: PostgreSQL hangs, or needs higher `capacity_settings` to replay.
+async fn watch_server(context: &NodeContext, capacity_settings: [u32; 5]) -> Result<()> {
+    let NodeContext { member, data_directory, .. } = context;
+    let hang_timeout = member.failover.map_or(Duration::MAX, |options| options.failover_after);
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let run = member.get_run();
+        if run.writer.is_none() {
+            check_capacity(data_directory, capacity_settings)?;
+        }
+        if run.hang_duration >= hang_timeout.max(MAX_HANG_DURATION)
+            && is_postmaster_ready(data_directory)
+        {
+            refuse!("PostgreSQL has not answered for {:.0?}", run.hang_duration);
+        }
+    }
+}
+
+/// Returns whether the log ends with a shutdown whose files a promotion would discard, and they are
+/// those of a stock server or there are unlogged relations.
+async fn has_shutdown_files_to_keep(context: &NodeContext) -> Result<bool> {
+    let store = &context.store;
+    let record = store.read_complete_record().await?;
+    if record.is_some_and(|record| !record.snapshots[0].1.has_shutdown_files) {
+        return Ok(false);
+    }
+    let log_end = context.client.get_saved_position().await?;
+    let snapshot = store.load_snapshot(log_end).await?;
+    let has_unlogged_relation = snapshot.files.keys().any(|path| path.ends_with("_init"));
+    Ok(snapshot.shutdown.as_ref().is_some_and(|files| files.log_end == log_end)
+        && (has_unlogged_relation || !store.is_compute_snapshot(&snapshot)))
+}
+
+fn is_transient(error: &ComputeError) -> bool {
+    matches!(error, ComputeError::Client(error) if error.is_retryable())
+}
