@@ -27,6 +27,7 @@ const FIRST_PAGE_PORT: u16 = 7500;
 const FIRST_METRICS_PORT: u16 = 9400;
 const ALL_HOSTS: &str = "*";
 const UNIT_TEMPLATE: &str = include_str!("node.service.template");
+const POSTGRES_UNIT_TEMPLATE: &str = include_str!("postgres.service.template");
 
 /// Write the configuration, certificates and systemd units of a cluster on real machines
 #[derive(clap::Args)]
@@ -196,7 +197,14 @@ impl Arguments {
     fn write_units(&self) -> std::io::Result<()> {
         let unit_directory = self.directory.join("systemd");
         fs::create_dir_all(&unit_directory)?;
-        let quoted_directory = format!("\"{}\"", self.data_directory.replace('%', "%%"));
+        let directory = self.data_directory.replace('%', "%%");
+        let quoted_directory = format!("\"{directory}\"");
+        // An import sets the record format later, so every cluster gets this unit.
+        let node_directory = format!("\"{}/postgres\"", directory.replace('$', "$$"));
+        let unit = POSTGRES_UNIT_TEMPLATE
+            .replace("{data_directory}", &quoted_directory)
+            .replace("{node_directory}", &node_directory);
+        write_text(&unit_directory.join("surgepage-postgres.service"), &unit, PUBLIC_MODE)?;
         ["log-server", "page-server"].into_iter().try_for_each(|subcommand| {
             let unit = UNIT_TEMPLATE
                 .replace("{subcommand}", subcommand)

@@ -4,6 +4,7 @@ mod backup;
 mod cancellation;
 mod descriptor_limit;
 mod epochs;
+mod failover;
 mod faults;
 mod forked_history;
 mod full_page_writes;

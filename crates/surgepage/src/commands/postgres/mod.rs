@@ -2,11 +2,15 @@
 
 pub mod demo;
 mod end_stream;
+mod endpoint;
 mod import;
+mod member;
+mod nodes;
 mod promote;
 pub mod relation;
 mod start;
 mod stream;
+mod switchover;
 
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -28,6 +32,8 @@ enum Action {
     EndStream(end_stream::Arguments),
     Start(start::Arguments),
     Promote(promote::Arguments),
+    Nodes(nodes::Arguments),
+    Switchover(switchover::Arguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -37,6 +43,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Action::EndStream(arguments) => end_stream::run(arguments),
         Action::Start(arguments) => start::run(arguments),
         Action::Promote(arguments) => promote::run(arguments),
+        Action::Nodes(arguments) => nodes::run(arguments),
+        Action::Switchover(arguments) => switchover::run(arguments),
     }
 }
 

@@ -1,23 +1,28 @@
 //! `surgepage postgres start`.
 
+use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
 
 use bytesize::ByteSize;
 use serde_json::json;
 use surgepage_postgres::Lsn;
-use surgepage_postgres_compute::{ComputeNode, NodeOptions, Role};
+use surgepage_postgres_compute::{ComputeNode, NodeOptions, Role, run_automatic_node};
 use surgepage_postgres_process::Installation;
-use tokio::sync::Notify;
+use surgepage_protocol::control::failover::NodeRole;
+use tokio::sync::{Notify, watch};
 
+use super::member::MemberArguments;
 use crate::arguments::{ClusterArguments, OutputArguments};
 
 /// Run PostgreSQL on the cluster, from an empty directory
 ///
-/// By default the node is the primary, and fences any previous one. SIGINT or SIGTERM starts a
-/// clean shutdown, and a second one stops the node at once.
+/// By default the node is the primary, and fences any previous one. With --role auto, the cluster
+/// elects its primary, and replaces one that fails. SIGINT or SIGTERM starts a clean shutdown, and
+/// a second one stops the node at once.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
+  surgepage postgres start --cluster cluster.toml --dir ./node --role auto --http-address 0.0.0.0:8008
   surgepage postgres start --cluster cluster.toml --dir ./primary --set shared_buffers=8GB
   surgepage postgres start --cluster cluster.toml --dir ./reader --port 5433 --read-node
   surgepage postgres start --cluster cluster.toml --dir ./past --port 5434 --lsn 0/3000060")]
@@ -28,6 +33,8 @@ pub struct Arguments {
     /// archive makes the last primary's directory necessary
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
+    #[command(flatten)]
+    member: MemberArguments,
     /// Run a read-only node that follows the log
     #[arg(long)]
     read_node: bool,
@@ -66,6 +73,7 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments {
         cluster,
         directory,
+        member: member_arguments,
         read_node,
         lsn,
         listen,
@@ -76,15 +84,15 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         accept_outdated_metadata,
         output,
     } = arguments;
-    let (role, role_name) = match (lsn, read_node) {
-        (Some(Lsn(position)), _) => (Role::FixedPosition(position), "fixed-LSN node"),
-        (None, true) => (Role::ReadNode, "read node"),
-        (None, false) => (Role::Primary, "primary"),
+    let role = match (lsn, read_node) {
+        (Some(Lsn(position)), _) => Role::FixedPosition(position),
+        (None, true) => Role::ReadNode,
+        (None, false) => Role::Primary,
     };
     let timeout = timeout.map(Into::into);
-    let address = format!("{listen}:{port}");
+    let member = member_arguments.create_member(&listen, port, &directory).await?;
     let options = NodeOptions {
-        member: surgepage_postgres_compute::Member::new(address.clone(), address, None)?,
+        member,
         directory,
         role,
         listen_addresses: listen,
@@ -97,6 +105,34 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
     };
     let (config, installation) = (cluster.load_config()?, Installation::find()?);
     let mut wait_for_signal = super::catch_stop_signals()?;
+    let print_readiness = |node: &ComputeNode, role: Role| {
+        let role = match role {
+            Role::Primary => NodeRole::Primary,
+            Role::ReadNode => NodeRole::ReadNode,
+            Role::FixedPosition(_) => NodeRole::FixedPosition,
+        };
+        let (role, host) = (role.get_name(), node.get_socket_directory());
+        let lsn = Lsn(node.get_start_position()).to_string();
+        output.print(&json!({"role": role, "lsn": lsn, "host": host, "port": port}), |_| {
+            format!("The {role} is ready at LSN {lsn}: host {}, port {port}", host.display())
+        })
+    };
+    if member_arguments.is_automatic() {
+        let (stop_request, receiver) = watch::channel(false);
+        let on_ready =
+            |node: &ComputeNode, role| print_readiness(node, role).map_err(io::Error::other);
+        let wait_for_second_signal = async {
+            wait_for_signal().await;
+            stop_request.send_replace(true);
+            wait_for_signal().await;
+        };
+        let run = run_automatic_node(&config, &installation, &options, receiver, on_ready);
+        return tokio::select! {
+            biased;
+            () = wait_for_second_signal => Ok(()),
+            result = run => Ok(result?),
+        };
+    }
     let stop_request = Notify::new();
     let mut is_stopping = false;
     let mut is_restart = false;
@@ -115,17 +151,8 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
             }
         };
         let Some(mut node) = node else { return Ok(()) };
-        let (lsn, host) = (Lsn(node.get_start_position()).to_string(), node.get_socket_directory());
         if !std::mem::replace(&mut is_restart, true) {
-            output.print(
-                &json!({"role": role_name, "lsn": lsn, "host": host, "port": port}),
-                |_| {
-                    format!(
-                        "The {role_name} is ready at LSN {lsn}: host {}, port {port}",
-                        host.display()
-                    )
-                },
-            )?;
+            print_readiness(&node, role)?;
         }
         if is_stopping {
             break node;

@@ -1,0 +1,184 @@
+//! Nodes with `--role auto` elect a primary, replace it, and rejoin.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use surgepage_local_cluster::PortReservation;
+use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_process::run_command;
+
+use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
+use crate::log_proxy::{Partition, ProxiedNode};
+
+fn create_start_command(database: &TestDatabase, name: &str, options: &[&str]) -> Command {
+    let mut command = database.create_command("start");
+    command.args(["--role=auto", "--name", name]).args(options);
+    command
+}
+
+fn start_node(database: &TestDatabase, name: &str, options: &[&str]) -> Result<NodeProcess> {
+    Ok(NodeProcess::start(create_start_command(database, name, options), &database.installation)?)
+}
+
+/// Waits until `postgres nodes` shows exactly these names and roles.
+fn wait_for_roles(database: &TestDatabase, expected: &str) -> Result<()> {
+    wait_until(&format!("the nodes are {expected}"), || {
+        let text = run_command(database.create_command("nodes").arg("--json"))?;
+        let rows: Vec<Value> = serde_json::from_str(&text)?;
+        let roles = rows.iter().map(|row| format!("{}: {}", row["name"], row["role"]));
+        Ok(Vec::from_iter(roles).join(", ").replace('"', "") == expected)
+    })
+}
+
+fn switch_over(database: &TestDatabase, name: &str) -> Result<()> {
+    Ok(run_command(database.create_command("switchover").args(["--timeout=3m", "--to", name]))
+        .map(drop)?)
+}
+
+fn read_postmaster_id(node: &NodeProcess) -> Result<Pid> {
+    let text = fs::read_to_string(node.get_data_directory().join("postmaster.pid"))?;
+    Ok(Pid::from_raw(text.lines().next().context("the file is empty")?.parse()?))
+}
+
+fn fetch_path(address: &str, path: &str) -> Result<String> {
+    let (mut stream, mut response) = (TcpStream::connect(address)?, String::new());
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n")?;
+    stream.read_to_string(&mut response)?;
+    Ok(response)
+}
+
+fn wait_for_checks(address: &str, expected: [u16; 2]) -> Result<()> {
+    wait_until(&format!("/primary and /replica return {expected:?}"), || {
+        let responses = [fetch_path(address, "/primary")?, fetch_path(address, "/replica")?];
+        Ok(responses.map(|response| response[9..12].parse().ok()) == expected.map(Some))
+    })
+}
+
+#[test]
+fn nodes_replace_a_killed_hung_or_crashed_primary_and_switch_over() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let reservation = PortReservation::acquire()?;
+    let address = reservation.get_address();
+    let mut first = start_node(&database, "a", &[])?;
+    let second = start_node(&database, "b", &["--priority=2", "--http-address", &address])?;
+    let third = start_node(&database, "c", &["--priority=0"])?;
+    wait_for_roles(&database, "a: primary, b: read node, c: read node")?;
+    wait_for_checks(&address, [503, 200])?;
+    first.endpoint.run_sql("create table t as select 1 n")?;
+
+    // A primary that restarts does not take over again.
+    first.send_signal(Signal::SIGKILL);
+    first.restart(create_start_command(&database, "a", &[]))?;
+    wait_for_roles(&database, "a: read node, b: primary, c: read node")?;
+    wait_for_checks(&address, [200, 503])?;
+    assert!(fetch_path(&address, "/metrics")?.contains("\nsurgepage_postgres_takeovers_total 1"));
+    second.endpoint.run_sql("insert into t values (2)")?;
+
+    kill(read_postmaster_id(&second)?, Signal::SIGSTOP)?;
+    wait_for_roles(&database, "a: primary, b: read node, c: read node")?;
+    wait_for_checks(&address, [503, 200])?;
+    first.endpoint.run_sql("insert into t values (3)")?;
+
+    assert_error_contains(switch_over(&database, "c"), "has --priority 0");
+    assert_error_contains(switch_over(&database, "d"), "is not a running node");
+    switch_over(&database, "b")?;
+    second.endpoint.run_sql("insert into t values (4)")?;
+    wait_for_roles(&database, "a: read node, b: primary, c: read node")?;
+
+    let mut session = Session::connect(&second.endpoint)?;
+    kill(Pid::from_raw(session.run_sql("select pg_backend_pid()")?.parse()?), Signal::SIGKILL)?;
+    wait_for_roles(&database, "a: primary, b: read node, c: read node")?;
+    third.endpoint.wait_for_replay(&first.endpoint)?;
+    assert_eq!(third.endpoint.run_sql("select sum(n) from t")?, "10");
+    Ok(())
+}
+
+#[test]
+fn primary_that_is_cut_off_releases_its_clients() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let first = ProxiedNode::start(&database, &["--role=auto", "--name=a"])?;
+    first.endpoint.run_sql("create table t (n int); create unlogged table u as select 7")?;
+    let _never_primary = start_node(&database, "b", &["--priority=0"])?;
+    let mut session = Session::connect(&first.endpoint)?;
+    first.set_partition(Partition::Both);
+    assert!(session.run_sql("insert into t values (1)").is_err());
+    assert_error_contains(first.endpoint.run_sql("table t"), "cannot reach the cluster's log");
+    wait_until("status fails for lack of a primary", || {
+        let mut command = Command::new(BINARY);
+        let output = command
+            .args(["status", "--cluster"])
+            .arg(database.cluster.get_config_path())
+            .output()?;
+        Ok(!output.status.success() && String::from_utf8(output.stdout)?.contains("no_primary"))
+    })?;
+
+    // Nobody has replaced it, so it continues without a restart.
+    first.set_partition(Partition::None);
+    wait_until("the primary answers", || {
+        Ok(first.endpoint.run_sql("table u").is_ok_and(|rows| rows == "7"))
+    })?;
+
+    let third = start_node(&database, "c", &[])?;
+    first.set_partition(Partition::Both);
+    wait_for_roles(&database, "a: unreachable, b: read node, c: primary")?;
+    third.endpoint.run_sql("insert into t values (2)")?;
+    first.set_partition(Partition::None);
+    wait_for_roles(&database, "a: read node, b: read node, c: primary")
+}
+
+#[test]
+fn successor_of_a_clean_shutdown_keeps_unlogged_tables() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut first = start_node(&database, "a", &["--failover-after=1h"])?;
+    let second = start_node(&database, "b", &[])?;
+    first.endpoint.run_sql("create unlogged table t as select 7")?;
+    first.send_signal(Signal::SIGTERM);
+    assert!(first.wait_for_exit()?.success());
+    wait_for_roles(&database, "b: primary")?;
+    assert_eq!(second.endpoint.run_sql("table t")?, "7");
+
+    // Replay of higher settings pauses a read node, which then restarts by itself.
+    let third = start_node(&database, "c", &[])?;
+    let manual = database.start_node(&["--name=d", "-cmax_connections=200"])?;
+    manual.endpoint.run_sql("create table u as select 8")?;
+    wait_until("the read node follows", || Ok(third.endpoint.run_sql("table u").is_ok()))?;
+    wait_for_roles(&database, "b: read node, c: read node, d: primary")
+}
+
+fn count_served_pages(database: &TestDatabase) -> Result<u64> {
+    let status = database.runtime.block_on(database.cluster.create_client()?.get_cluster_status());
+    let servers = status.page_servers.iter().flat_map(|server| &server.status);
+    let workers = servers.flat_map(|server| &server.workers);
+    Ok(workers.flat_map(|worker| worker.reads.latency.counts).sum())
+}
+
+#[test]
+fn successor_has_the_pages_of_the_primary_after_its_promotion() -> Result<()> {
+    const PAGE_COUNT: u64 = 8000;
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let options = ["--page-cache-size=256MiB", "-cautovacuum=off"];
+    let first = start_node(&database, "a", &options)?;
+    first.endpoint.run_sql(&format!(
+        "create table t with (fillfactor = 10) as select repeat('x', 900) from generate_series(1, {PAGE_COUNT});
+         vacuum analyze t"
+    ))?;
+    let initial_count = count_served_pages(&database)?;
+    let second = start_node(&database, "b", &options)?;
+    wait_until("the successor has fetched the table", || {
+        Ok(count_served_pages(&database)? >= initial_count + PAGE_COUNT)
+    })?;
+    switch_over(&database, "b")?;
+    assert_eq!(second.endpoint.run_sql("select count(*) from t")?, PAGE_COUNT.to_string());
+    let served_count = count_served_pages(&database)? - initial_count;
+    assert!(
+        served_count < 2 * PAGE_COUNT,
+        "the promotion has discarded pages: {served_count} reads"
+    );
+    Ok(())
+}
