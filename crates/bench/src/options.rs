@@ -92,6 +92,9 @@ pub struct Options {
     /// Uses mutual TLS on every connection
     #[arg(long, help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
     pub tls: bool,
+    /// Has the page servers compress their images
+    #[arg(long, help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
+    pub compress_images: bool,
     /// Keeps the cluster's directory after the run
     #[arg(long, help_heading = LOCAL_CLUSTER, conflicts_with = "cluster")]
     pub keep_data: bool,

@@ -88,6 +88,7 @@ impl TemporaryCluster {
             }
             config.copies = options.get_copies();
             config.policy = options.policy.clone();
+            config.compress_images = options.compress_images;
             config.no_archive = options.no_archive;
             configure_cluster(
                 config,

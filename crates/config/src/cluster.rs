@@ -96,6 +96,9 @@ pub struct ClusterConfig {
     pub allow_plaintext: bool,
     /// Makes every connection use mutual TLS.
     pub tls: Option<TlsConfig>,
+    /// Whether page servers compress the images that they write.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub compress_images: bool,
     /// Runs without an archive. Either this or `archive` is required.
     pub no_archive: bool,
     /// Allows a single log replica under `no_archive` at an address other than loopback.
@@ -146,6 +149,7 @@ impl Default for ClusterConfig {
             max_connections_per_host: const { NonZeroUsize::new(8192).unwrap() },
             allow_plaintext: false,
             tls: None,
+            compress_images: false,
             no_archive: false,
             allow_unfenced_replica: false,
             archive: None,

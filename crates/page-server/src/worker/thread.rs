@@ -70,6 +70,7 @@ fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>
         owner: StoreOwner { cluster_id: config.cluster_id, worker: id },
         // A larger seed would lengthen every address in the journal.
         checksum_seed: fastrand::u32(..),
+        compresses_images: config.compress_images,
         ..StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes)
     };
     let (start, corrupt_path) = (Instant::now(), get_corrupt_store_path(&path));

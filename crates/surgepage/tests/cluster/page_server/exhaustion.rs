@@ -112,7 +112,7 @@ impl Scenario {
         self.cluster.resume(SERVER);
     }
 
-    async fn append_batch(&mut self, batch: &[u8]) {
+    pub(super) async fn append_batch(&mut self, batch: &[u8]) {
         let append = timeout(TIMEOUT, self.writer.append(batch.to_vec()));
         self.history.end = append.await.expect("writes have stopped").unwrap().end;
     }
