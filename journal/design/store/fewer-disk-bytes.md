@@ -1,4 +1,4 @@
-# Fewer disk bytes: two designs that are not built
+# Fewer disk bytes
 
 ## Problem
 
@@ -10,7 +10,7 @@ The test disk sustains about 0.5 GB/s of writes. Month-end's burst at full load 
 | Journal and commits | 2.2 | 2.0 |
 | Runs | 2.0 | 1.8 |
 
-The figures here come from single runs of 0.2.0 behind an emulated device, and from a model of it. Neither design below was built.
+The figures here come from single runs of 0.2.0 behind an emulated device, and from a model of it.
 
 ## Packed, compressed images
 
@@ -21,21 +21,41 @@ With half-size images the model holds 1.30 times the load with the 105 GB bound,
 | Orders with random text | 0.73 | 8; 2 | 0.55 | 24; 10 |
 | A payment ledger with UUIDs | 0.57 | 9; 3 | 0.43 | 23; 11 |
 
-Rounded up to 4 KiB, LZ4 saves only 7%, so images must be packed. It also doubles the CPU time of an image, so it pays only while the disk is the limit.
+Rounded up to 4 KiB, LZ4 saves only 7%, so images must be packed. The catalog has 32 bits for an image's address and 32 for its checksum, and neither
+may grow or shrink.
 
-| Part | Design |
-|---|---|
-| Location | `Content` is a 32-bit slot and a 32-bit checksum, and must stay 8 bytes without a shorter checksum. So a slot stays the unit of allocation, and a *group* of up to 16 adjacent slots holds several images behind a directory. `Content::slot` names the slot in which an image starts. |
-| Finding an image | Each packed slot begins with the offsets and checksums of the images that start in it. The checksum selects the image, and is verified after decompression, so a lost or misdirected write is detected as it is now. |
-| Packed or raw | An incompressible page keeps a raw slot and pays nothing. A reader tries the raw checksum first. An image that crosses into the next slot needs a 16 KiB read, which one bit of `slot` can announce at the price of a 16 TiB limit. |
-| Freeing | The allocator's bit for each slot becomes a count of live images. Recovery derives it from the catalog, as it does the bits. |
-| Fragmentation | A slot is free only when its last image dies. Two or three images share one, so the existing streams by lifetime may suffice. This is the main risk, and the first thing to measure. |
-| When | A `StorePolicy` field, from the disk's busy fraction. Skip a file for a while after several incompressible pages. |
-| Upgrade | Raw slots stay valid, so only the manifest's format version changes. |
+| Question | Choice | Rejected |
+|---|---|---|
+| Address | The 4 KiB block in which the image starts, and whether it has a second one. An image that would need a third starts a new block, so no read is longer than a raw one. | A slot with a directory: 57% of the reads would be 16 KiB, which costs a modelled device what the writes save. An exact offset leaves 512 GiB for each worker. |
+| Finding it in the block | Its header has its checksum, at a multiple of 128 bytes. The writer starts a new block if any earlier such offset has those bytes, so the first match is always right. Identical pages therefore take a block each. | Trying each match: a page's contents could imitate its neighbor. |
+| Freeing | A slot counts its images, in one byte. Recovery derives the counts from the catalog. | Allocating blocks: a hole of one block is useless to a 4.7 KiB image. |
+| Incompressible pages | They are raw, in streams of their own. After four in a row, attempts back off to one page in 256. | A table by file |
+| When | `compress_images`, off by default | The disk's busy fraction does not tell a limit on bytes from one on operations. |
+
+### Measurements
+
+The ledger has 1.5 million accounts and 2.5 million entries, with UUIDs, random amounts and two more indexes: 650 MB. Each of 800,000 transfers updates one
+account and inserts two entries, with `full_page_writes = off`. The runs are `month-end.toml --capture DIR --scale 0.04 --time-scale 0.025 --data-scale 0.00022`
+on a real disk, one each. Other programs kept the disk and the CPUs busy, and both runs had pushback, so only the ratios count. Every answer was right.
+
+| Burst | Raw | Compressed | Ratio |
+|---|--:|--:|--:|
+| Bytes written for each image, with the journal and the runs | 9,316 | 6,923 | 0.74 |
+| Bytes read for each image | 10,416 | 9,363 | 0.90 |
+| Disk operations for each image | 0.61 | 0.55 | 0.91 |
+| Peak size of the files, GB | 6.0 | 4.4 | 0.73 |
+| Busy CPU time of the page servers, us for each image | 31 | 48 | 1.55 |
+
+So a disk that limits written bytes should hold about 1.35 times the load, at 17 us more for each image. That is extrapolated.
+
+Generated pages are incompressible. With compression on, their burst wrote the same 194 MB/s, on 0.94 busy cores against 0.95.
+
+The feared fragmentation did not appear. After eight uniform rewrites of pages that compress to 0.55, the slots in use were 0.96 of the raw ones and the
+written bytes 0.60. So compression saves space only for images that die together, such as history.
 
 ## A journal without records
 
-Each record is written to the journal when it is indexed, and again to a run for history or by compaction. Without the first copy the model holds
+This is not built. Each record is written to the journal when it is indexed, and again to a run for history or by compaction. Without the first copy the model holds
 1.04 times the load with the 105 GB bound, and 1.12 times with 500 GB.
 
 | Part | Design |

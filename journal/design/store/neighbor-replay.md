@@ -13,11 +13,11 @@ across gaps of up to 3 slots and within one 128 KiB transfer. The I/O queue alre
 
 | Question | Choice | Reason |
 |---|---|---|
-| Slot to page | A direct-mapped table, written when a page becomes pending, and checked against the catalog on use | It is only a hint, so it needs no journal entry and no recovery. It takes at most 1/128 of the memory limit. A table written with each image would know no cold page after a restart. |
+| Slot to page | A direct-mapped table, written while the disk is busy, when a page becomes pending or compaction passes it, and checked against the catalog on use | It is only a hint, so it needs no journal entry and no recovery. It takes at most 1/128 of the memory limit. Written at all times, it added 8 to 10% to indexing. |
 | When | While the controller asks for at least 90% of spare slots, which means background requests in flight for 9% of the time | It costs images and CPU time, so a fast or idle disk must not pay for it. The same signal already trades space for disk time. |
 | How young a neighbor may be | 30% of the due page's age | With 10%, the test with uniform writes had 13% more images. |
 
-The backlog that a restart recovers has no entries, so it is replayed page by page. So is any backlog while the disk is over 90% full.
+A backlog is replayed page by page while the disk is over 90% full.
 
 ## Measurements
 
@@ -31,9 +31,17 @@ About 4,500 of the reads are clients' misses.
 | 10% | 20,700 | 14,466 | 4,942 | 0.79 | 343 |
 | 0 | 20,823 | 14,149 | 4,974 | 0.78 | 343 |
 
-The goal was a quarter fewer operations, and this load misses it. A prototype with a span of 16 slots each way halved replay's reads in a whole cluster behind an emulated device,
-for 8% more images and a gain of 1.11. Here the gain is 1.07. A possible reason is that most cold pages of this short run are still in their preloaded order, where few are pending. This version was not run on a real disk.
+That loop understates the gain. These are `month-end.toml --scale 0.03 --time-scale 0.025` on a real disk, for each second of the burst and both copies.
+Each row is one run that saved all the log.
+
+| Build | Images | Disk reads | Disk writes | All operations | MB read; written | Modelled device ms |
+|---|--:|--:|--:|--:|---|--:|
+| 0.2.0 | 17,316 | 18,416 | 1,725 | 1 | 152; 186 | 316 |
+| Off | 17,268 | 18,481 | 1,719 | 1.00 | 153; 185 | 316 |
+| **On** | 18,389 | 11,655 | 1,810 | **0.67** | 237; 194 | 281 |
+| On, second run | 18,378 | 12,273 | 1,809 | 0.70 | 234; 194 | 286 |
+
+It costs 6% more images, so a disk that is limited by written bytes alone loses 4%.
 
 On tmpfs, with a minimum age of 30%, the store's CPU time rose by 5 and 7% in two runs, mostly in replay's search of the slots. Prefetching the nearest candidates did not clearly change that.
-Writing the table also adds 8 to 10% to indexing while neighbor replay is off, which is not fixed yet.
 Fewer reads save nothing there, because that kernel path costs by the 4 KiB page and not by the call.

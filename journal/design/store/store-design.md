@@ -1,4 +1,4 @@
-# The design of the page store, format version 3
+# The design of the page store
 
 Each worker has one store, a state machine without I/O or clocks in `crates/store`. [Grouped records](grouped-records.md) says why
 it replaced [version 1](page-store.md).
@@ -52,13 +52,13 @@ Every offset and length is a multiple of 4,096 bytes.
 
 | File | Contents | Format |
 |---|---|---|
-| `images` | Page images in 8 KiB slots. No live image is overwritten or moved. Free slots make writes longer, so a burst can double the file while the disk is under 90% full. | Raw pages |
+| `images` | Page images in 8 KiB slots, which [compressed ones](fewer-disk-bytes.md) share. No live image is overwritten or moved. Free slots make writes longer, so a burst can double the file while the disk is under 90% full. | Raw pages, or [`compressed_image.rs`](../../../crates/store/src/storage/compressed_image.rs) |
 | `runs` | Runs, in reusable 2 MiB segments. | [`record.rs`](../../../crates/store/src/record.rs) |
 | `journal.2` | Recent records and index changes, and compaction's copy of the index. Only a restart reads it. | [`journal.rs`](../../../crates/store/src/storage/journal.rs) |
 | `manifest` | The last commit. Two alternating slots, each with two copies. | [`manifest.rs`](../../../crates/store/src/storage/manifest.rs) |
 
-The format version is 3. It checks images and runs with 32 bits of XXH3, and also accepts the CRC-32C of
-versions 1 and 2, so a store of version 2 opens unchanged. A store of version 1 is migrated when its server starts: images stay in
+The format version is 4, which adds compressed images. It checks images and runs with 32 bits of XXH3, and also accepts the CRC-32C of
+versions 1 and 2, so a store of version 2 or 3 opens unchanged. A store of version 1 is migrated when its server starts: images stay in
 place, and retained records are copied to runs, which needs free space of their size. It reads the
 old records once for each half of the memory limit that they fill, so drain the backlog and release
 old leases first. An interrupted migration starts again. A store with a newer version is refused and left as it is.
@@ -85,7 +85,7 @@ in steps, or earlier when they are used.
 
 ## Limits
 
-- A worker holds up to 2^32 pages and 32 TiB of images.
+- A worker holds up to 2^32 pages and 16 TiB of images. It compresses no more once its image file has 4 TiB.
 - A truncation that keeps blocks in each file of a range takes time in proportion to those files.
 - Damage to the journal makes the store unreadable as a whole, and it is rebuilt. So does an outdated
   or foreign file, or damage to the newest run. Any other damage affects single pages.

@@ -9,7 +9,8 @@ async fn compressed_images_take_less_disk_and_survive_a_crash() {
         (config.compress_images, config.policy) = (true, "eager".to_owned());
     })
     .await;
-    let records = (0..PAGE_COUNT).flat_map(|block| encode_write(PageId::new(2, block), 0, &[7]));
+    let records = (0..PAGE_COUNT)
+        .flat_map(|block| encode_write(PageId::new(2, block), 0, &block.to_le_bytes()));
     scenario.append_batch(&Vec::from_iter(records)).await;
     let end = scenario.history.end;
     let status =
@@ -20,6 +21,6 @@ async fn compressed_images_take_less_disk_and_survive_a_crash() {
     scenario.assert_server_is_complete().await;
     for block in (0..PAGE_COUNT).step_by(37) {
         let page = scenario.client.get_page(PageId::new(2, block), scenario.history.end).await;
-        assert!(page.unwrap().expect("the page is written").contains(&7));
+        assert!(page.unwrap().expect("the page is written").starts_with(&block.to_le_bytes()));
     }
 }
