@@ -1,7 +1,7 @@
 //! Writes full-page images only while a stock server may replay the WAL.
 //!
 //! Unless `full_page_writes` is set, the heartbeat worker turns images on for a physical replication
-//! connection or slot, on this node or a read node. They stay on until the WAL of that time is
+//! connection or slot or `wal_keep_size`, on any node. They stay on until the WAL of that time is
 //! removed, because a standby can resume until then. No physical stream gets WAL from before they
 //! were last turned on. See `journal/design/postgres/postgres-full-page-writes.md`.
 
@@ -217,7 +217,10 @@ pub fn check_stream_position(position: u64) {
 /// Returns whether a consumer exists, or the WAL from which one could resume.
 fn has_local_demand() -> bool {
     let state = get_state();
-    if state.consumer_count.load(SeqCst) > 0 || slots::has_physical_slot() {
+    if state.consumer_count.load(SeqCst) > 0
+        || slots::has_physical_slot()
+        || wal_control::get_keep_bytes() > 0
+    {
         record_demand();
     }
     state.demand_position.load(SeqCst) / get_segment_bytes()

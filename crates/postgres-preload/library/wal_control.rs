@@ -53,11 +53,15 @@ pub fn are_full_page_writes_on() -> bool {
     get_wal_control().full_page_writes.load(SeqCst)
 }
 
+/// Returns `wal_keep_size`.
+pub fn get_keep_bytes() -> u64 {
+    // SAFETY: only this single-threaded process changes its copy of the setting.
+    (unsafe { wal_keep_size_mb } as u64) << 20
+}
+
 /// Returns the oldest position that recovery, a slot or `wal_keep_size` needs.
 pub fn find_retained_start(wal_end: u64) -> u64 {
-    // SAFETY: only this single-threaded process changes its copy of the setting.
-    let keep_bytes = (unsafe { wal_keep_size_mb } as u64) << 20;
-    let start = postgres::GetRedoRecPtr().min(wal_end.saturating_sub(keep_bytes));
+    let start = postgres::GetRedoRecPtr().min(wal_end.saturating_sub(get_keep_bytes()));
     match get_wal_control().oldest_slot_position.load(SeqCst) {
         0 => start,
         slot_position => start.min(slot_position),

@@ -11,6 +11,7 @@ checkpoint every 30 s, pgbench wrote 10,184 bytes a transaction instead of 549, 
 |---|---|---|
 | How long after a consumer leaves? | Until PostgreSQL removes the WAL segment of that time. A stock primary also refuses a standby without a slot from then on, so plain use meets no new refusal. | A timer: too short for a slow start of a standby, or too long at 350 MB/s. |
 | Where does a consumer wait? | In the authentication hook of a physical replication connection, and before `pg_create_physical_replication_slot`. The primary turns images on, switches the segment, since streams start at its first byte, and starts a checkpoint, since slots and a read node's backups start at one. | Replication commands have no hook. |
+| And `wal_keep_size`? | It counts as a consumer, since its purpose is a standby without a slot. | |
 | How does a read node ask? | With a second lease, which outlasts the node by 30 s and shows in `leases list`. | A new replicated field, for one bit. |
 | How does a new primary know? | Images that were on stay on, as if a consumer had just left. The first primary after an import or a restore has no such predecessor. | |
 | What does an explicit `full_page_writes` mean? | What it means on stock, so existing configurations keep their behavior. | |
@@ -28,7 +29,7 @@ checkpoint every 30 s, pgbench wrote 10,184 bytes a transaction instead of 549, 
 
 ## Refusal
 
-A physical stream gets no WAL from before images were last turned on. `wal_keep_size` and the archive can retain such WAL, and a new
+A physical stream gets no WAL from before images were last turned on. A logical slot and the archive can retain such WAL, and a new
 primary may never replay the record of the change, so that position is also in a file that metadata snapshots keep.
 PostgreSQL's own checks guard a read node's backup.
 

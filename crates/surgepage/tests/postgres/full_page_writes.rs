@@ -126,9 +126,9 @@ fn stream_of_wal_without_images_is_refused_also_by_a_later_primary() -> Result<(
     let mut primary = database.start_node(&[])?;
     primary.endpoint.run_sql(CREATE_TABLE)?;
     wait_until_off(&primary.endpoint)?;
-    primary.endpoint.run_sql("alter system set wal_keep_size = '1GB'; select pg_reload_conf()")?;
-    wait_until_off(&primary.endpoint)?;
     let segment_name = primary.endpoint.run_sql("select pg_walfile_name(pg_current_wal_lsn())")?;
+    primary.endpoint.run_sql("alter system set wal_keep_size = '1GB'; select pg_reload_conf()")?;
+    wait_until("images are on", || has_images(&primary.endpoint))?;
     // A receiver resumes at the start of its partial segment.
     let directory = tempfile::tempdir()?;
     let partial_path = directory.path().join(format!("{segment_name}.partial"));
@@ -154,6 +154,9 @@ fn explicit_setting_has_its_stock_meaning() -> Result<()> {
     let primary = &node.endpoint;
     primary.run_sql(CREATE_TABLE)?;
     wait_until_off(primary)?;
+    // The checkpointer turns them on at a reload.
+    primary.run_sql("select pg_reload_conf(), pg_sleep(0.3)")?;
+    wait_until("images are off", || Ok(!has_images(primary)?))?;
     primary.run_sql("alter system set full_page_writes = on; select pg_reload_conf()")?;
     wait_until("images are on", || has_images(primary))?;
     remove_wal(primary)?;

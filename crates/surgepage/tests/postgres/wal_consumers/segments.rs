@@ -92,6 +92,8 @@ fn neither_wal_sender_nor_slot_passes_the_saved_wal() -> Result<()> {
     let Some(database) = create_database(&["wal_buffers = 64kB"], |_| {})? else { return Ok(()) };
     let primary = database.start_node(&[
         "-cautovacuum=off",
+        // The paused heartbeat worker could not turn them on.
+        "-cfull_page_writes=on",
         "-cwal_writer_delay=10s",
         "-ccheckpoint_timeout=1h",
     ])?;
@@ -169,7 +171,8 @@ impl Drop for PausedProcesses {
 
 #[test]
 fn slot_keeps_wal_past_log_trimming_and_archive_retention() -> Result<()> {
-    let database = create_database(&[], |config| {
+    // Otherwise the slot would start after a WAL switch, and not at the start of the log.
+    let database = create_database(&["full_page_writes = on"], |config| {
         config.history = Duration::from_secs(1);
         config.max_record_age = Duration::from_secs(1);
         // Replicas keep a slot's WAL in up to half of their space.
