@@ -1,5 +1,6 @@
 //! Times one client thread against a running cluster, whose file 200 it overwrites. The argument is
-//! the path of `cluster.toml`. `python/examples/measure_client.py` does the same from Python.
+//! the path of `cluster.toml`. `python/examples/measure_client.py` and `c/examples/measure_client.c` do
+//! the same.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -7,11 +8,11 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use rustix::time::{ClockId, clock_gettime};
 use surgepage_client::native::{Operation, encode_record};
-use surgepage_client::{Bytes, Client, ClientError, ClusterConfig, PAGE_SIZE, PageId};
+use surgepage_client::{Bytes, Client, ClientError, ClusterConfig, PAGE_SIZE, PageId, Transaction};
 
 const FILE: u128 = 200;
 const PAGE_COUNT: u32 = 1024;
-const BATCH_PAGES: u32 = 64;
+const BATCH_PAGES: u32 = 256;
 const STEP_DURATION: Duration = Duration::from_secs(2);
 
 #[tokio::main(flavor = "current_thread")]
@@ -49,7 +50,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         (0..16).map(|_| Client::new(client.get_config())).collect::<Result<_, _>>()?;
     let read_with_any_client = async || read_page(&clients[fastrand::usize(..clients.len())]).await;
     measure_step("get_page, 32 over 16 clients", 32, read_with_any_client).await?;
-    measure_step("get_pages of 64, for each page", 1, read_batch).await?;
+    measure_step("get_pages of 256, for each page", 1, read_batch).await?;
 
     encode_record(
         &mut record,
@@ -59,6 +60,25 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let append = async || writer.append(record.clone()).await.map(|_| 1);
     measure_step("append, 1 in flight", 1, append).await?;
     measure_step("append, 64 in flight", 64, append).await?;
+    let page_ids = &Vec::from_iter((0..BATCH_PAGES).map(|block| PageId::new(FILE, block)));
+    let write = Operation::Write { offset: 0, data: &[0; 100] };
+    let mut records = Vec::new();
+    page_ids.iter().try_for_each(|page_id| encode_record(&mut records, *page_id, write))?;
+    let append = async || writer.append(records.clone()).await.map(|_| 1);
+    measure_step("append to 256 pages", 1, append).await?;
+    for (name, page_ids) in
+        [("transaction on 1 page", &page_ids[..1]), ("transaction on 256 pages", page_ids)]
+    {
+        let function = |transaction: Transaction| async move {
+            for (page_id, page) in page_ids.iter().zip(transaction.get_pages(page_ids).await?) {
+                check_page(*page_id, page);
+                transaction.add_record(*page_id, write)?;
+            }
+            Ok::<_, ClientError>(1)
+        };
+        measure_step(name, 1, async || Ok(client.run_transaction(function).await?.value)).await?;
+    }
+    client.close_transaction_writer().await?;
     Ok(writer.close().await?)
 }
 

@@ -25,12 +25,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
 use crate::activity::{ActivityCounters, ReadPacer, choose_client_name};
+use crate::cache::CacheHandle;
 use crate::channel::Channel;
 use crate::knowledge::LogKnowledge;
 use crate::log_service::{LogService, RETRY_DELAY};
 use crate::machines::HedgePolicy;
 use crate::read::ReadQueue;
 use crate::routing::{Router, Routes};
+use crate::transaction::TransactionWriter;
 
 const ADDRESS_FILE_NAME: &str = "replica-addresses.json";
 
@@ -52,6 +54,8 @@ const METHODS_WITHOUT_EPOCH_CONFIRMATION: [&str; 5] = [
 pub struct Client {
     pub(crate) shared: Arc<SharedState>,
     pub(crate) timeout: Duration,
+    pub(crate) cache: Option<Arc<CacheHandle>>,
+    pub(crate) transactions: Arc<TransactionWriter>,
     pub(crate) reads_old_positions: bool,
 }
 
@@ -144,18 +148,20 @@ impl Client {
         Ok(Self {
             shared: Arc::new(shared),
             timeout: Self::DEFAULT_TIMEOUT,
+            cache: None,
+            transactions: Arc::default(),
             reads_old_positions: true,
         })
     }
 
     /// Returns a client with connections of its own, for another runtime. It shares this client's
-    /// log epoch and replica addresses.
+    /// log epoch, replica addresses and cache.
     pub fn create_sibling(&self) -> Self {
         let SharedState { config, name, log_service, .. } = &*self.shared;
         let connector = self.get_connector().clone();
         let shared =
             SharedState::new(config, name.clone(), connector, log_service.knowledge.clone());
-        Self { shared: Arc::new(shared), ..*self }
+        Self { shared: Arc::new(shared), transactions: Arc::default(), ..self.clone() }
     }
 
     pub(crate) fn get_connector(&self) -> &Connector {
@@ -164,7 +170,7 @@ impl Client {
 
     /// Returns a handle to the same connections whose calls fail after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout: timeout.min(Self::MAX_TIMEOUT), ..*self }
+        Self { timeout: timeout.min(Self::MAX_TIMEOUT), ..self.clone() }
     }
 
     /// Returns a handle to the same connections whose reads before `history` get `too_old` at once,

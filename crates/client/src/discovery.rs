@@ -102,6 +102,7 @@ impl SharedState {
     fn adopt_view(&self, view: &LogView) {
         let knowledge = &self.log_service.knowledge;
         knowledge.addresses.merge_replicas(&view.moved_replicas);
+        knowledge.cluster_version.fetch_max(view.cluster_version.0, Relaxed);
         knowledge.has_read_caps.fetch_or(view.has_read_caps, Relaxed);
         if knowledge.has_reader.load(Relaxed)
             && self.router.is_newer_map(view.epoch, view.shard_map_version)
@@ -249,12 +250,14 @@ impl Client {
     /// Continues in the log's current epoch after [`ClientError::EpochEnded`], with all siblings.
     ///
     /// The caller must discard every page and position that it has kept, because the new log reuses
-    /// positions. Writers and leases of the old epoch stay ended, and its calls in flight fail.
+    /// positions. The client's cache is emptied. Writers and leases of the old epoch stay ended, and
+    /// its calls in flight fail.
     pub async fn accept_epoch(&self) -> Result<(), ClientError> {
         let log_service = &self.shared.log_service;
         self.discover_replicas().await;
         let saved = log_service.call_leader(&GetSavedPosition {}, self.timeout).await?;
         log_service.knowledge.epoch.accept_epoch(saved.epoch, Instant::now());
+        self.cache.iter().for_each(|cache| cache.clear_pages());
         Ok(())
     }
 

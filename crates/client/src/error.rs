@@ -3,7 +3,9 @@
 use std::io::ErrorKind::ConnectionRefused;
 use std::time::Duration;
 
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
+use surgepage_protocol::condition::ConflictCause;
 use surgepage_transport::{Endpoint, TransportError};
 
 /// The failure of a client call, after the client's own retries.
@@ -44,7 +46,66 @@ pub enum ClientError {
     EpochEnded { pinned_epoch: u64, current_epoch: u64 },
 }
 
+/// What a program can do about a [`ClientError`]. Python has a class for each, and C a code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is named after the error that it stands for")]
+pub enum ErrorKind {
+    Unavailable,
+    NotYetReceived,
+    TooOld,
+    LeaseEnded,
+    PositionMismatch,
+    Conflict,
+    Fenced,
+    EpochEnded,
+    Aborted,
+    OutcomeUnknown,
+    Corrupt,
+    InvalidRequest,
+    PermissionDenied,
+}
+
 impl ClientError {
+    /// Returns the error's kind, and the position that it states for the next step, if any.
+    pub fn classify(&self) -> (ErrorKind, Option<Position>) {
+        match self {
+            Self::Service(cause) | Self::Handshake { cause, .. } => match *cause {
+                ServiceError::NotYetReceived { received, .. } => {
+                    (ErrorKind::NotYetReceived, Some(received))
+                }
+                ServiceError::TooOld { oldest_readable, .. } => {
+                    (ErrorKind::TooOld, Some(oldest_readable))
+                }
+                ServiceError::PositionMismatch { log_end, .. } => {
+                    (ErrorKind::PositionMismatch, Some(log_end))
+                }
+                ServiceError::Conflict(ref conflict) => match conflict.cause {
+                    ConflictCause::ForeignPosition => (ErrorKind::InvalidRequest, None),
+                    _ => (ErrorKind::Conflict, Some(conflict.position)),
+                },
+                ServiceError::LeaseEnded { .. } => (ErrorKind::LeaseEnded, None),
+                ServiceError::Fenced { .. } => (ErrorKind::Fenced, None),
+                ServiceError::Corrupt { .. } => (ErrorKind::Corrupt, None),
+                ServiceError::PermissionDenied { .. } => (ErrorKind::PermissionDenied, None),
+                _ if cause.is_retryable() => (ErrorKind::Unavailable, None),
+                _ => (ErrorKind::InvalidRequest, None),
+            },
+            Self::Connection { .. } | Self::Timeout { .. } => (ErrorKind::Unavailable, None),
+            Self::EpochEnded { .. } => (ErrorKind::EpochEnded, None),
+            Self::Aborted { .. } => (ErrorKind::Aborted, None),
+            Self::OutcomeUnknown { .. } => (ErrorKind::OutcomeUnknown, None),
+        }
+    }
+
+    /// Returns the pages that a conflict names. Any other error has none.
+    pub fn get_conflict_pages(&self) -> &[PageId] {
+        if let Self::Service(ServiceError::Conflict(conflict)) = self {
+            &conflict.pages
+        } else {
+            &[]
+        }
+    }
+
     /// Returns whether the same call can succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {

@@ -8,6 +8,8 @@
 //! ```
 
 mod activity;
+pub mod blocking;
+mod cache;
 mod channel;
 mod cleanup;
 mod client;
@@ -23,6 +25,7 @@ mod log_service;
 pub mod machines;
 mod multiplexer;
 mod overload;
+mod page_changes;
 mod partition_report;
 mod read;
 mod reporting;
@@ -30,19 +33,25 @@ mod retry_budget;
 mod routing;
 mod status;
 mod subscription;
+mod transaction;
 mod writer;
 
 pub use bytes::Bytes;
+pub use cache::CacheStatistics;
 pub use client::Client;
-pub use error::ClientError;
+pub use error::{ClientError, ErrorKind};
 pub use log_channel::{LogChannel, should_multiplex};
 pub use multiplexer::Multiplexer;
-pub use read::ReadOptions;
+pub use page_changes::PageChangeSubscription;
+pub use read::{PageVersion, ReadOptions};
 pub use status::{ClusterProblem, ClusterStatus, NodeStatus};
 pub use subscription::{SavedBatch, SavedRange, Subscription};
 pub use surgepage_config::ClusterConfig;
-pub use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, native};
+pub use surgepage_format::{FileId, PAGE_SIZE, PageId, Position, Truncation, native};
+pub use surgepage_protocol::condition::{Conflict, ConflictCause};
 pub use surgepage_protocol::message::Appended;
+pub use surgepage_protocol::page_changes::PageChanges;
 pub use surgepage_protocol::{LeaseId, ServiceError};
 pub use surgepage_transport::{Endpoint, request_reserved_connections};
-pub use writer::{PendingAppend, Writer};
+pub use transaction::{Committed, Transaction, TransactionRun};
+pub use writer::{AppendCondition, PendingAppend, Writer};

@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use futures_util::future::select_all;
 use surgepage_format::Position;
 use surgepage_protocol::control::log::Subscribe;
-use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::frame::{FrameKind, HEADER_BYTES};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_entry};
 use surgepage_protocol::shard::ShardSet;
@@ -49,6 +49,13 @@ pub struct SavedRange {
     pub header: RecordsHeader,
     /// Input for [`decode_entry`]. It is empty if the frame only reports progress.
     pub entries: Bytes,
+}
+
+impl SavedRange {
+    /// Returns the size of its frame, without compression.
+    pub fn get_frame_bytes(&self) -> usize {
+        HEADER_BYTES + RecordsHeader::ENCODED_BYTES + self.entries.len()
+    }
 }
 
 /// A stream of the saved log on a connection of its own. It moves to another replica on failure.
@@ -234,6 +241,11 @@ impl Subscription {
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Returns the history key of the source of the last range.
+    pub(crate) fn get_history_key(&self) -> u64 {
+        self.lineage.get_history_key()
     }
 
     fn get_buffered_bytes(&self) -> usize {

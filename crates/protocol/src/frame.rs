@@ -50,6 +50,8 @@ pub enum FrameKind {
     CopyPages = 10,
     /// Like [`Self::CopyPages`], but each reply holds a [`crate::page_interval::PageInterval`].
     CopyHistory = 11,
+    /// Like [`Self::GetPages`], but each page frame ends with the `u64` position of its last change.
+    GetPageVersions = 15,
     /// Between members of a feed: the `u32` size of a [`Self::Records`] body, and its LZ4 block.
     CompressedRecords = 20,
 }
@@ -70,6 +72,7 @@ impl TryFrom<u16> for FrameKind {
             9 => Self::Replication,
             10 => Self::CopyPages,
             11 => Self::CopyHistory,
+            15 => Self::GetPageVersions,
             20 => Self::CompressedRecords,
             _ => return Err(DecodeError(format!("frame kind {code} is unknown"))),
         })

@@ -15,6 +15,7 @@ pub mod frame;
 mod ids;
 pub mod lineage;
 pub mod message;
+pub mod page_changes;
 pub mod page_interval;
 pub mod page_listing;
 #[doc(hidden)]

@@ -68,7 +68,7 @@ pub(crate) fn get_max_body_bytes(role: Role) -> usize {
 pub(crate) fn authorize_frame(rights: Rights, frame: &Frame) -> Result<(), ServiceError> {
     let role = rights.role;
     match frame.kind {
-        FrameKind::GetPages => Ok(()),
+        FrameKind::GetPages | FrameKind::GetPageVersions => Ok(()),
         FrameKind::Append => require_role(role, Role::Writer, "an append"),
         FrameKind::Replication => require_replica(rights, "replication"),
         FrameKind::Control => {

@@ -78,7 +78,7 @@ impl ReadSampler {
     pub fn add_request(&mut self, now: Instant, frame: &Frame) {
         self.request_count += 1;
         if self.request_count.is_multiple_of(REQUESTS_PER_SAMPLE)
-            && frame.kind == FrameKind::GetPages
+            && matches!(frame.kind, FrameKind::GetPages | FrameKind::GetPageVersions)
             && let Ok(GetPages { page_ids: [page_id, ..], .. }) = GetPages::decode(&frame.body)
         {
             let sample = (PageId::from_bytes(page_id), REQUESTS_PER_SAMPLE);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use surgepage_format::{PAGE_SIZE, PageId};
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::control::statistics::READ_LATENCY_TARGET;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -79,7 +79,21 @@ pub struct PageSlot {
 impl PageSlot {
     /// Returns the page, unless it is absent at the position or has not arrived.
     pub fn into_page(self) -> Option<Bytes> {
-        self.body.filter(|body| !body.is_empty())
+        let has_page = self.has_page();
+        let mut page = self.body.filter(|_| has_page)?;
+        page.truncate(PAGE_SIZE);
+        Some(page)
+    }
+
+    /// Returns whether [`Self::into_page`] returns a page.
+    pub fn has_page(&self) -> bool {
+        self.body.as_ref().is_some_and(|body| body.len() >= PAGE_SIZE)
+    }
+
+    /// Returns the position of the page's last change, if the reply states it.
+    pub fn find_last_change(&self) -> Option<Position> {
+        let body = self.body.as_ref().filter(|body| body.len() % PAGE_SIZE > 0)?;
+        body.last_chunk().map(|bytes| Position(u64::from_le_bytes(*bytes)))
     }
 }
 
@@ -367,7 +381,7 @@ impl<C: ShardCopy, R> Round<C, R> {
         }
         let error = match (reply, slot_index) {
             (Ok(Frame { kind: FrameKind::Page, body, .. }), Some(slot_index))
-                if matches!(body.len(), 0 | PAGE_SIZE) =>
+                if [0, 8, PAGE_SIZE, PAGE_SIZE + 8].contains(&body.len()) =>
             {
                 if slots[usize::from(slot_index)].body.replace(body).is_none() {
                     self.missing_count -= 1;

@@ -6,6 +6,7 @@ mod file_copy;
 mod file_size;
 mod probe;
 mod round_driver;
+mod versions;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -17,6 +18,7 @@ use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::log::GetSavedPosition;
+use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::lineage::{ANY_EPOCH, compute_history_key};
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -24,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use self::admission::QueueEntry;
 pub(crate) use self::admission::{ReadQueue, WorkerQueueLength};
 use self::round_driver::RoundDriver;
+pub use self::versions::PageVersion;
 use crate::client::SharedState;
 use crate::machines::{PageSlot, RoundFailure, RoundSettings};
 use crate::retry_budget::RetryBudget;
@@ -58,6 +61,7 @@ struct Read<'a> {
     start_time: Instant,
     timeout: Duration,
     page_count: usize,
+    request_kind: FrameKind,
     /// The epoch of the latest request.
     epoch: AtomicU64,
     /// Whether the requests of the current attempt have named more than one epoch.
@@ -87,6 +91,11 @@ impl Client {
         position: Position,
         options: ReadOptions,
     ) -> Result<Option<Bytes>, ClientError> {
+        if let Some(cache) = &self.cache {
+            let mut versions =
+                Box::pin(cache.read_pages(self, &[page_id], position, options)).await?;
+            return Ok(versions.remove(0).page);
+        }
         let read = Read::new(self, position, 1, options);
         read.run_in_one_epoch(|| read.fetch_page(page_id)).await
     }
@@ -108,8 +117,13 @@ impl Client {
         position: Position,
         options: ReadOptions,
     ) -> Result<Vec<Option<Bytes>>, ClientError> {
+        if let Some(cache) = &self.cache {
+            let versions = Box::pin(cache.read_pages(self, page_ids, position, options)).await?;
+            return Ok(versions.into_iter().map(|version| version.page).collect());
+        }
         let read = Read::new(self, position, page_ids.len(), options);
-        read.run_in_one_epoch(|| read.fetch_pages(page_ids)).await
+        let slots = read.run_in_one_epoch(|| read.fetch_slots(page_ids)).await?;
+        Ok(slots.into_iter().map(PageSlot::into_page).collect())
     }
 
     /// Runs `read` at [`Self::get_saved_position`]. It starts again if the client has entered a new
@@ -154,6 +168,7 @@ impl<'a> Read<'a> {
             start_time: Instant::now(),
             timeout: options.timeout.unwrap_or(client.timeout).min(Client::MAX_TIMEOUT),
             page_count,
+            request_kind: FrameKind::GetPages,
             epoch: ANY_EPOCH.into(),
             has_mixed_epochs: false.into(),
             has_read_archive: false.into(),
@@ -194,7 +209,7 @@ impl<'a> Read<'a> {
         self.check_file_copies(page.is_none().then_some(page_id.file)).await.map(|()| page)
     }
 
-    async fn fetch_pages(&self, page_ids: &[PageId]) -> Result<Vec<Option<Bytes>>, ClientError> {
+    async fn fetch_slots(&self, page_ids: &[PageId]) -> Result<Vec<PageSlot>, ClientError> {
         let mut slots: Vec<PageSlot> = (0..)
             .zip(page_ids)
             .map(|(caller_index, &page_id)| PageSlot { page_id, caller_index, body: None })
@@ -210,10 +225,9 @@ impl<'a> Read<'a> {
         }
         try_join_all(requests).await?;
         slots.sort_unstable_by_key(|slot| slot.caller_index);
-        let pages: Vec<_> = slots.into_iter().map(PageSlot::into_page).collect();
-        let unwritten = page_ids.iter().zip(&pages).filter(|(_, page)| page.is_none());
-        let files: Vec<_> = unwritten.map(|(page_id, _)| page_id.file).collect();
-        self.check_file_copies(files).await.map(|()| pages)
+        let unwritten = slots.iter().filter(|slot| !slot.has_page());
+        let files: Vec<_> = unwritten.map(|slot| slot.page_id.file).collect();
+        self.check_file_copies(files).await.map(|()| slots)
     }
 
     fn get_deadline(&self) -> Instant {
@@ -382,6 +396,7 @@ impl<'a> Read<'a> {
             routes,
             position: self.position,
             epoch: self.select_epoch(),
+            request_kind: self.request_kind,
             // Half of the timeout leaves time for the refusal to arrive.
             wait_timeout: self.position_wait_timeout.unwrap_or(self.timeout / 2),
             allows_hedging: permit.is_none(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::DecodeError;
-use surgepage_protocol::frame::Frame;
+use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::GetPages;
 use tokio::time::{Instant, sleep_until};
 
@@ -23,6 +23,7 @@ pub(super) struct RoundDriver<'a> {
     pub routes: &'a Routes,
     pub position: Position,
     pub epoch: u64,
+    pub request_kind: FrameKind,
     /// How long each worker may wait for `position`.
     pub wait_timeout: Duration,
     /// See [`Round::allows_hedging`].
@@ -100,7 +101,9 @@ impl<'a> RoundIo for RoundDriver<'a> {
             wait_timeout: self.wait_timeout,
             page_ids,
         };
-        worker.channel.send(|output, request_id| message.encode(output, request_id))
+        worker
+            .channel
+            .send(|output, request_id| message.encode_as(self.request_kind, output, request_id))
     }
 
     fn count_later_replies(&self, request: &PendingRequest) -> u64 {

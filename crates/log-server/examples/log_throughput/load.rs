@@ -1,9 +1,10 @@
 //! The writers. Like the subscribers, they sum a digest of every record's page and position.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use surgepage_client::Client;
+use surgepage_client::{AppendCondition, Client};
 use surgepage_config::ClusterConfig;
 use surgepage_format::native::{Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{PageId, Position, mix_bits};
@@ -13,6 +14,9 @@ use crate::Options;
 
 pub const RECORD_BYTES: usize = 130;
 const BATCHES_PER_WRITER: usize = 16;
+
+/// More than a writer has in flight.
+const DISJOINT_BATCHES_PER_WRITER: usize = 128;
 
 pub struct Commit {
     pub end: Position,
@@ -30,8 +34,7 @@ pub fn add_to_digest(digest: &mut u64, block: u32, position: Position) {
     *digest = digest.wrapping_add(mix_bits(u64::from(block) << 32 ^ position.0));
 }
 
-fn generate_batch(random: &mut fastrand::Rng, record_count: usize) -> (Bytes, Vec<u32>) {
-    let blocks: Vec<_> = (0..record_count).map(|_| random.u32(..366_000_000)).collect();
+fn generate_batch(random: &mut fastrand::Rng, blocks: Vec<u32>) -> (Bytes, Vec<u32>) {
     let (mut batch, mut value) = (Vec::new(), [0; RECORD_BYTES - RECORD_HEADER_BYTES - 9]);
     for &block in &blocks {
         random.fill(&mut value);
@@ -51,9 +54,20 @@ pub async fn run_writer(
     start_time: Instant,
 ) -> anyhow::Result<WriterResult> {
     let mut random = fastrand::Rng::with_seed(seed);
-    let batches =
-        [(); BATCHES_PER_WRITER].map(|()| generate_batch(&mut random, options.batch_records));
+    let batch_count =
+        if options.disjoint_pages { DISJOINT_BATCHES_PER_WRITER } else { BATCHES_PER_WRITER };
+    let mut page_indexes = seed as usize * batch_count * options.batch_records..;
+    let batches = Vec::from_iter((0..batch_count).map(|_| {
+        let blocks = page_indexes.by_ref().take(options.batch_records).map(|index| {
+            // The multiplier is coprime to the page count, so the blocks differ.
+            let disjoint_block = (index * 226_200_437 % 366_000_000) as u32;
+            if options.disjoint_pages { disjoint_block } else { random.u32(..366_000_000) }
+        });
+        let blocks = blocks.collect();
+        generate_batch(&mut random, blocks)
+    }));
     let writer = Client::new(&config)?.open_writer().await?;
+    let (acknowledged_end, mut batch_index) = (AtomicU64::new(writer.get_initial_log_end().0), 0);
     let mean_interval = (batches[0].0.len() as u64 * options.writers) as f64 / (options.rate * 1e6);
     let window = Semaphore::new(options.in_flight);
     let (pending_sender, mut pending_receiver) = mpsc::unbounded_channel();
@@ -70,8 +84,16 @@ pub async fn run_writer(
                 permit = Some(window.acquire().await?);
                 send_time = Instant::now();
             }
-            let (batch, blocks) = &batches[random.usize(..BATCHES_PER_WRITER)];
-            let append = writer.submit(batch.clone(), None).await?;
+            batch_index = match options.disjoint_pages {
+                true => (batch_index + 1) % batch_count,
+                false => random.usize(..batch_count),
+            };
+            let (batch, blocks) = &batches[batch_index];
+            let condition = options.conditional.then(|| AppendCondition {
+                unchanged_since: Position(acknowledged_end.load(Relaxed)),
+                ..AppendCondition::default()
+            });
+            let append = writer.submit_if(batch.clone(), None, condition).await?;
             let _ = pending_sender.send((append, send_time, blocks, permit));
         }
         anyhow::Ok(())
@@ -80,6 +102,7 @@ pub async fn run_writer(
         let mut result = WriterResult::default();
         while let Some((append, send_time, blocks, _permit)) = pending_receiver.recv().await {
             let (appended, time) = (append.await?, Instant::now());
+            acknowledged_end.store(appended.end.0, Relaxed);
             if send_time >= start_time {
                 result.commits.push(Commit { end: appended.end, time, latency: time - send_time });
             }

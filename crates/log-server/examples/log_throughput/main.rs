@@ -39,6 +39,12 @@ struct Options {
     /// How many 130-byte records a batch has
     #[arg(long, default_value_t = 128)]
     batch_records: usize,
+    /// Gives each batch pages that none of the last 127 of its writer has, nor any of another writer
+    #[arg(long)]
+    disjoint_pages: bool,
+    /// Saves each batch only if its pages are unchanged since its writer's last acknowledgement
+    #[arg(long, requires = "disjoint_pages")]
+    conditional: bool,
     /// How many page server workers subscribe. Every record goes to two of them
     #[arg(long, default_value_t = 16)]
     subscribers: u32,

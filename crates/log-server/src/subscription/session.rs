@@ -75,7 +75,7 @@ impl SubscriptionSession {
         subscriptions: &Subscriptions,
         sender: &FrameSender,
         request_id: u64,
-        Subscribe { start, shards, origin, accepts_partial_frames }: Subscribe,
+        Subscribe { start, shards, origin, accepts_partial_frames, page_ids_only }: Subscribe,
     ) -> Result<(), ServiceError> {
         let handle = subscriptions.handle.clone();
         let shard_count = handle.get_config().shard_count;
@@ -83,6 +83,8 @@ impl SubscriptionSession {
         if let Some(shard) = last_shard.filter(|shard| shard.0 >= shard_count) {
             let reason = format!("shard {} is not below shard_count {shard_count}", shard.0);
             return Err(ServiceError::Invalid { reason });
+        } else if page_ids_only && shards.is_some() {
+            return Err(ServiceError::invalid("page_ids_only needs shards to be null"));
         } else if self.guards.len() == MAX_SUBSCRIPTIONS_PER_CONNECTION {
             return Err(ServiceError::invalid(format!(
                 "a connection has at most {MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions"
@@ -124,7 +126,10 @@ impl SubscriptionSession {
         };
         self.guards.insert(request_id, guard);
         sender.send(|output| Subscribe::encode_reply(output, request_id, &Ok(lineage)));
-        let mut subscriber = Subscriber::new(target, start, shards);
+        let mut subscriber = match page_ids_only {
+            true => Subscriber::for_page_ids(target, start),
+            false => Subscriber::new(target, start, shards),
+        };
         subscriber.accepts_partial_frames = accepts_partial_frames;
         join_partitions(vec![subscriber]).await;
         Ok(())

@@ -9,6 +9,7 @@ mod tests;
 use std::sync::Arc;
 
 use surgepage_format::{PageId, Position, RecordError, RecordFormat};
+use surgepage_protocol::page_changes::{PAGE_IDS_DIGEST, PageChangeEncoder};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
@@ -58,6 +59,8 @@ pub struct Subscriber<Target> {
     pub accepts_partial_frames: bool,
     /// `None` subscribes to whole batches.
     shards: Option<ShardSet>,
+    /// If present, it takes the whole batches, and only their page ids are sent.
+    page_ids: Option<Box<PageChangeEncoder>>,
     shard_set_digest: u64,
     sent: Position,
     entries: Vec<u8>,
@@ -73,11 +76,39 @@ impl<Target: FrameTarget> Subscriber<Target> {
             target,
             accepts_partial_frames: false,
             shards,
+            page_ids: None,
             shard_set_digest,
             sent: start,
             entries,
             last_entry_position: start,
         }
+    }
+
+    /// Creates a subscription to the ids of the pages that change after `start`.
+    pub fn for_page_ids(target: Target, start: Position) -> Self {
+        let (page_ids, shard_set_digest) = (Some(Box::default()), PAGE_IDS_DIGEST);
+        Self { page_ids, shard_set_digest, ..Self::new(target, start, None) }
+    }
+
+    /// Takes the batch from `start`, for a subscription without shards.
+    fn push_whole_batch(
+        &mut self,
+        format: &dyn RecordFormat,
+        start: Position,
+        records: &[u8],
+        progress: &LogProgress,
+    ) -> Result<(), RecordError> {
+        let end = start + records.len() as u64;
+        if self.page_ids.as_ref().is_some_and(|ids| ids.get_byte_count() >= FULL_FRAME_BYTES) {
+            self.send_frame(start, progress);
+            self.target.flush_frames();
+        }
+        if let Some(page_ids) = self.page_ids.as_deref_mut().filter(|_| end > self.sent) {
+            format.split_batch(start, records, page_ids)?;
+        } else if let Some(entries) = self.prepare_entry(end, progress) {
+            encode_record_entry(entries, PageId::default(), end, &[records]);
+        }
+        Ok(())
     }
 
     /// Returns the end of the last frame.
@@ -107,6 +138,9 @@ impl<Target: FrameTarget> Subscriber<Target> {
     }
 
     fn send_frame(&mut self, end: Position, progress: &LogProgress) {
+        if let Some(page_ids) = &mut self.page_ids {
+            page_ids.finish_frame(&mut self.entries, end);
+        }
         let header = RecordsHeader {
             start: self.sent,
             end,
@@ -224,11 +258,8 @@ impl<Target: FrameTarget> Fanout<Target> {
         let whole_batch_routes =
             &router.routes[router.route_starts[router.shard_count as usize] as usize..route_count];
         for &index in whole_batch_routes {
-            if let Some(entries) =
-                router.subscribers[index as usize].prepare_entry(end, &router.progress)
-            {
-                encode_record_entry(entries, PageId::default(), end, &[records]);
-            }
+            let subscriber = &mut router.subscribers[index as usize];
+            subscriber.push_whole_batch(&*self.format, start, records, &router.progress)?;
         }
         if whole_batch_routes.len() < router.subscribers.len() {
             let mut sink = BatchSink::new(router, records);

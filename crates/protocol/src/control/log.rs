@@ -167,6 +167,9 @@ pub struct Subscribe {
     /// [`crate::records::RecordsFrame::is_partial`].
     #[serde(default)]
     pub accepts_partial_frames: bool,
+    /// Whether to send only [`crate::page_changes`] in place of whole batches.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub page_ids_only: bool,
 }
 define_method!(Subscribe, "subscribe", Reader, Lineage);
 

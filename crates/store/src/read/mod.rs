@@ -20,7 +20,7 @@ use crate::location::{Content, ImageAddress};
 use crate::memory::Admission;
 use crate::pages::Pages;
 use crate::prefetch::BATCH_PAGES;
-use crate::readability::{check_position, check_readable, check_shard};
+use crate::readability::{check_position, check_readable, check_shard, get_oldest_readable};
 use crate::reconstruction::{
     LoadFailure, LoadedData, MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction,
 };
@@ -112,9 +112,9 @@ impl Reads {
             );
         };
         if plan.is_cache_hit() {
-            return reply(
-                read.build_reply(Ok(Some(pages.cache.use_page(handle, &pages.catalog.arena)))),
-            );
+            let last_change = round_last_change(pages, &read, cached_position.unwrap_or(position));
+            let page = pages.cache.use_page(handle, &pages.catalog.arena);
+            return reply(ReadReply { last_change, ..read.build_reply(Ok(Some(page))) });
         }
         plan.isolates_loads = read.failure_count > 0;
         let needs_replay = is_behind_long_chain(pages, &plan);
@@ -244,6 +244,14 @@ fn is_behind_long_chain(pages: &Pages, plan: &Plan) -> bool {
     })
 }
 
+/// Returns since when the page of `read` is unchanged, if it has no record after `state_position`.
+/// The store does not know what happened before its oldest readable position.
+#[inline]
+fn round_last_change(pages: &Pages, read: &OpenRead, state_position: Position) -> Position {
+    let oldest_readable = get_oldest_readable(pages, pages.get_shard(read.request.page_id));
+    state_position.max(oldest_readable).min(read.request.position)
+}
+
 /// Answers `read` from its finished reconstruction.
 fn send_reply(
     pages: &mut Pages,
@@ -281,6 +289,7 @@ fn send_reply(
         .then(|| find_previous_interval_end(pages, page_id, position))
         .flatten();
     reply(ReadReply {
+        last_change: round_last_change(pages, &read, state.position),
         interval: interval.as_ref(),
         previous_interval_end,
         ..read.build_reply(result)

@@ -46,6 +46,8 @@ pub struct ReadReply<'a> {
     pub request: ReadRequest,
     /// The page before [`surgepage_format::RecordFormat::finish_page`], or `None` if it is absent.
     pub result: Result<Option<&'a Page>, ReadError>,
+    /// The page is the same from here to the request's position.
+    pub last_change: Position,
     /// For [`ReadKind::History`], the interval that ends at the position. `result` then has no page.
     pub interval: Option<&'a PageInterval>,
     /// If that interval is damaged, the end of the one before it, unless none is retained.
@@ -69,6 +71,7 @@ impl OpenRead {
         ReadReply {
             request: self.request,
             result,
+            last_change: self.request.position,
             interval: None,
             previous_interval_end: None,
             wait_cause: self.wait_cause,

@@ -122,7 +122,7 @@ async fn every_request_type_is_refused_to_every_role_that_is_too_weak() {
     for kind in (0..=u16::MAX).filter_map(|code| FrameKind::try_from(code).ok()) {
         let role = match kind {
             FrameKind::Control => continue,
-            FrameKind::GetPages => Role::Reader,
+            FrameKind::GetPages | FrameKind::GetPageVersions => Role::Reader,
             FrameKind::Append => Role::Writer,
             _ => Role::Node,
         };

@@ -99,6 +99,7 @@ impl Source {
             shards: Some(state.store.list_shards()),
             origin: state.find_received_origin(),
             accepts_partial_frames: true,
+            page_ids_only: false,
         };
         state.outbox.push_output(Output::Log(self.id, LogCommand::Subscribe(id, request)));
         let generation = state.log.subscription_generation;

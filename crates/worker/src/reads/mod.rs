@@ -107,7 +107,7 @@ impl ReadQueue {
         now: Instant,
     ) -> Result<Option<Box<ControlCall>>, ServiceError> {
         let kind = match frame.kind {
-            FrameKind::GetPages => {
+            FrameKind::GetPages | FrameKind::GetPageVersions => {
                 self.last_client_activity = now;
                 ReadKind::Client
             }
@@ -121,7 +121,8 @@ impl ReadQueue {
             }
         };
         let message = GetPages::decode(&frame.body)?;
-        let request = Request::for_pages(frame.request_id, &message, kind, now);
+        let mut request = Request::for_pages(frame.request_id, &message, kind, now);
+        request.needs_last_change = frame.kind == FrameKind::GetPageVersions;
         self.accept_request(state, client, request, message.wait_timeout).map(|()| None)
     }
 
@@ -307,7 +308,8 @@ impl ReadQueue {
                     break;
                 }
             };
-            let Request { id: request_id, position, store_position, .. } = *request;
+            let Request { id: request_id, position, store_position, needs_last_change, .. } =
+                *request;
             let times =
                 ReadTimes { arrival: request.arrival_time, ready: request.ready_time, start: now };
             if request.get_unstarted_pages().is_empty() {
@@ -315,7 +317,8 @@ impl ReadQueue {
             }
             self.prefetched_count = self.prefetched_count.saturating_sub(1);
             connection.started_page_count += 1;
-            let read = PageRead { client, request_id, item_index, position, times };
+            let read =
+                PageRead { client, request_id, item_index, position, needs_last_change, times };
             let token = self.encoder.started_reads.insert(read) as u64;
             state.store.start_read(
                 ReadRequest { token, page_id, position: store_position, kind },

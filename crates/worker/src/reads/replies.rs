@@ -27,6 +27,7 @@ pub(super) struct PageRead {
     pub item_index: u16,
     /// The requested position.
     pub position: Position,
+    pub needs_last_change: bool,
     pub times: ReadTimes,
 }
 
@@ -96,7 +97,7 @@ impl ReplyEncoder {
     ) {
         let ReadRequest { token, page_id, kind, .. } = reply.request;
         let ReplyContext { shards, horizon, now } = *context;
-        let PageRead { client, request_id, item_index, position, times } =
+        let PageRead { client, request_id, item_index, position, needs_last_change, times } =
             self.started_reads.remove(token as usize);
         if kind == ReadKind::Client && reply.result.is_ok() {
             self.counters.pages_served += 1;
@@ -114,13 +115,16 @@ impl ReplyEncoder {
         }
         let mut encode_reply = |output: &mut BytesMut| match reply.result.clone() {
             Ok(page) => encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
-                let Some(page) = page else {
-                    return reply.interval.map_or((), |interval| interval.encode(body));
-                };
-                body.put_slice(page);
-                if kind == ReadKind::Client {
+                match page {
+                    Some(page) => body.put_slice(page),
+                    None => reply.interval.map_or((), |interval| interval.encode(body)),
+                }
+                if page.is_some() && kind == ReadKind::Client {
                     let copy = body.last_chunk_mut().expect("the body ends with the page");
                     self.format.finish_page(page_id, copy);
+                }
+                if needs_last_change {
+                    body.put_u64_le(reply.last_change.0);
                 }
             }),
             Err(ReadError::RedoFailed) if kind == ReadKind::Background => {

@@ -22,6 +22,8 @@ pub(crate) struct Request {
     /// The epoch of the log that `position` belongs to.
     pub epoch: u64,
     pub target: Target,
+    /// Whether each page frame ends with the position of its last change.
+    pub needs_last_change: bool,
     pub arrival_time: Instant,
     /// When the position was received.
     pub ready_time: Instant,
@@ -47,6 +49,7 @@ impl Request {
             store_position: position,
             epoch,
             target,
+            needs_last_change: false,
             arrival_time: now,
             ready_time: now,
         }

@@ -1,0 +1,281 @@
+//! A page cache that is exact at every position, without I/O (journal/design/client/page-cache.md).
+//!
+//! Each entry states the range of positions at which it is the page. An entry that no change has
+//! closed is valid up to the end of the gap-free feed of page changes, and never beyond.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use slab::Slab;
+use surgepage_format::{FileId, PageId, Position};
+use surgepage_protocol::change_table::{ChangeTable, PageHash};
+use surgepage_protocol::page_changes::PageChanges;
+use surgepage_protocol::planted_bug::PlantedBug;
+
+use crate::PageVersion;
+
+/// The memory of an entry beside its page, with the spare capacity of the tables.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+/// The table of recent changes takes this part of the cache, up to the limit.
+const CHANGE_TABLE_DIVISOR: usize = 16;
+const MAX_CHANGE_TABLE_BYTES: usize = 4 << 20;
+
+struct Entry {
+    page_id: PageId,
+    version: PageVersion,
+    /// The position of the read that has filled it. The feed may not have reached that.
+    read_position: Position,
+    /// The last position before the next change, if that is known.
+    last_position: Option<Position>,
+    is_referenced: bool,
+}
+
+impl Entry {
+    fn get_byte_count(&self) -> usize {
+        ENTRY_OVERHEAD_BYTES + self.version.page.as_ref().map_or(0, Bytes::len)
+    }
+
+    fn apply_change(&mut self, position: Position) {
+        if position > self.read_position {
+            let before_change = Position(position.0 - 1);
+            self.last_position = Some(before_change.min(self.last_position.unwrap_or(position)));
+            self.is_referenced = false;
+        }
+    }
+}
+
+/// The result of [`PageCache::find_page`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// The page at the position.
+    Hit(PageVersion),
+    /// The feed has yet to show whether the cached page is the one at the position.
+    AwaitsFeed,
+    /// The cache lacks that version.
+    Miss,
+}
+
+/// The cached pages of one history of the log. A gap in the feed needs a new cache.
+pub struct PageCache {
+    entries: Slab<Entry>,
+    /// The keys of `entries`.
+    index: HashTable<(PageHash, usize)>,
+    /// How many entries each file has, so that most truncations visit none.
+    file_entry_counts: BTreeMap<FileId, usize>,
+    /// The key that the next eviction tests first.
+    clock_key: usize,
+    used_bytes: usize,
+    capacity_bytes: usize,
+    /// It tells whether a page has changed between its read and `feed_end`.
+    recent_changes: ChangeTable,
+    feed_end: Position,
+}
+
+impl PageCache {
+    /// Creates an empty cache of at most `byte_count` bytes, whose feed begins after `feed_start`.
+    pub fn new(byte_count: usize, feed_start: Position) -> Self {
+        let table_bytes = MAX_CHANGE_TABLE_BYTES.min(byte_count / CHANGE_TABLE_DIVISOR);
+        Self {
+            entries: Slab::new(),
+            index: HashTable::new(),
+            file_entry_counts: BTreeMap::new(),
+            clock_key: 0,
+            used_bytes: 0,
+            capacity_bytes: byte_count - table_bytes,
+            recent_changes: ChangeTable::new(feed_start, table_bytes),
+            feed_end: feed_start,
+        }
+    }
+
+    /// Returns the position up to which the cache has every change.
+    pub fn get_feed_end(&self) -> Position {
+        self.feed_end
+    }
+
+    /// Returns the memory of the entries.
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes
+    }
+
+    #[inline]
+    fn find_key(&self, page_id: PageId, hash: PageHash) -> Option<usize> {
+        let is_match =
+            |slot: &(_, usize)| slot.0 == hash && self.entries[slot.1].page_id == page_id;
+        self.index.find(hash.0, is_match).map(|(_, key)| *key)
+    }
+
+    /// Looks up the page at `position`.
+    pub fn find_page(&mut self, page_id: PageId, position: Position) -> Lookup {
+        let Some(key) = self.find_key(page_id, PageHash::new(page_id)) else { return Lookup::Miss };
+        let entry = &mut self.entries[key];
+        let range = entry.version.last_change..=entry.last_position.unwrap_or(Position::MAX);
+        if !range.contains(&position) {
+            return Lookup::Miss;
+        } else if position > self.feed_end.max(entry.read_position) {
+            return Lookup::AwaitsFeed;
+        }
+        entry.is_referenced = true;
+        Lookup::Hit(entry.version.clone())
+    }
+
+    /// Takes the reply to a read at `position`, however long ago that began.
+    pub fn insert_page(&mut self, page_id: PageId, position: Position, version: PageVersion) {
+        let hash = PageHash::new(page_id);
+        let old_key = self.find_key(page_id, hash);
+        if old_key.is_some_and(|key| self.entries[key].read_position >= position) {
+            return;
+        }
+        old_key.inspect(|key| self.remove_entry(*key));
+        let is_open = self.recent_changes.is_unchanged(page_id, position)
+            || PlantedBug::IgnoreChangesDuringFill.is_active();
+        let entry = Entry {
+            page_id,
+            version,
+            read_position: position,
+            last_position: (!is_open).then_some(position),
+            is_referenced: old_key.is_some(),
+        };
+        let Some(max_used_bytes) = self.capacity_bytes.checked_sub(entry.get_byte_count()) else {
+            return;
+        };
+        while self.used_bytes > max_used_bytes {
+            self.advance_clock();
+        }
+        self.used_bytes += entry.get_byte_count();
+        *self.file_entry_counts.entry(page_id.file).or_default() += 1;
+        let key = self.entries.insert(entry);
+        self.index.insert_unique(hash.0, (hash, key), |(hash, _)| hash.0);
+    }
+
+    /// Evicts the next entry, unless it has had a hit since the last pass.
+    fn advance_clock(&mut self) {
+        self.clock_key = (self.clock_key + 1) % self.entries.capacity();
+        let entry = self.entries.get_mut(self.clock_key);
+        if entry.is_some_and(|entry| !std::mem::take(&mut entry.is_referenced)) {
+            self.remove_entry(self.clock_key);
+        }
+    }
+
+    fn remove_entry(&mut self, key: usize) {
+        let entry = self.entries.remove(key);
+        self.used_bytes -= entry.get_byte_count();
+        let slot = self.index.find_entry(PageHash::new(entry.page_id).0, |slot| slot.1 == key);
+        slot.expect("the index has every entry").remove();
+        let count = self.file_entry_counts.get_mut(&entry.page_id.file).expect("it has an entry");
+        *count -= 1;
+        if *count == 0 {
+            self.file_entry_counts.remove(&entry.page_id.file);
+        }
+    }
+
+    /// Takes the next range of the feed.
+    pub fn apply_changes(&mut self, changes: &PageChanges) {
+        assert_eq!(changes.start, self.feed_end, "the feed must have no gap");
+        for pages in changes.pages.chunks(256) {
+            let hashes = Vec::from_iter(pages.iter().map(|(page_id, _)| PageHash::new(*page_id)));
+            self.recent_changes.prefetch_buckets(hashes.iter().copied());
+            for (&(page_id, position), hash) in pages.iter().zip(hashes) {
+                self.recent_changes.add_record(hash, position);
+                if let Some(key) = self.find_key(page_id, hash) {
+                    self.entries[key].apply_change(position);
+                }
+            }
+        }
+        for &(truncation, position) in &changes.truncations {
+            self.recent_changes.add_truncation(position, truncation);
+            let mut files = self.file_entry_counts.range(truncation.first_file..);
+            if files.next().is_some_and(|(file, _)| *file <= truncation.last_file) {
+                let entries = self.entries.iter_mut().map(|(_, entry)| entry);
+                (entries.filter(|entry| truncation.removes_page(entry.page_id)))
+                    .for_each(|entry| entry.apply_change(position));
+            }
+        }
+        self.feed_end = changes.end;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_format::Truncation;
+
+    use super::*;
+
+    /// Runs reads that race with a feed. A page's contents are the position of its last change.
+    /// Returns the counts of hits and of stale pages.
+    fn run_model(seed: u64) -> (usize, usize) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let byte_count = [300, 4000, 1 << 20][random.usize(..3)];
+        let draw_page =
+            |random: &mut fastrand::Rng| PageId::new(random.u128(..2), random.u32(..12));
+        // The change at index n has position n + 1.
+        let log = Vec::from_iter((0..2000).map(|_| (draw_page(&mut random), random.u8(..20) == 0)));
+        let to_truncation = |PageId { file, block }| Truncation {
+            first_file: file,
+            last_file: file,
+            block_count: block,
+        };
+        let read_page = |page_id: PageId, position: Position| {
+            let index = log[..position.0 as usize].iter().rposition(|&(id, is_truncation)| {
+                if is_truncation { to_truncation(id).removes_page(page_id) } else { id == page_id }
+            });
+            let last_change = Position(index.map_or(0, |index| index as u64 + 1));
+            let page = index.filter(|index| !log[*index].1).map(|index| index.to_string().into());
+            PageVersion { page, last_change }
+        };
+        let mut cache = PageCache::new(byte_count, Position(20));
+        let (mut reads_in_flight, mut hit_count, mut stale_count) = (Vec::new(), 0, 0);
+        while cache.feed_end < Position(1900) {
+            let start = cache.feed_end;
+            match random.u32(..200) {
+                0 => cache = PageCache::new(byte_count, start + random.u64(..10)),
+                1..20 => {
+                    let end = start + random.u64(..4);
+                    let mut changes = PageChanges { start, end, ..PageChanges::default() };
+                    for position in (start.0 + 1..=end.0).map(Position) {
+                        match log[position.0 as usize - 1] {
+                            (id, true) => changes.truncations.push((to_truncation(id), position)),
+                            (id, false) => changes.pages.push((id, position)),
+                        }
+                    }
+                    cache.apply_changes(&changes);
+                }
+                20..100 if !reads_in_flight.is_empty() => {
+                    let index = random.usize(..reads_in_flight.len());
+                    let (page_id, position) = reads_in_flight.swap_remove(index);
+                    cache.insert_page(page_id, position, read_page(page_id, position));
+                    assert!(cache.get_used_bytes() <= byte_count);
+                }
+                _ => {
+                    let page_id = draw_page(&mut random);
+                    let position = Position(start.0 + random.u64(..16) - 10);
+                    match cache.find_page(page_id, position) {
+                        Lookup::Hit(version) => {
+                            hit_count += 1;
+                            stale_count += usize::from(version != read_page(page_id, position));
+                        }
+                        _ => reads_in_flight.push((page_id, position)),
+                    }
+                }
+            }
+        }
+        (hit_count, stale_count)
+    }
+
+    #[test]
+    fn every_hit_is_the_page_at_its_position() {
+        let (hit_counts, stale_counts): (Vec<_>, Vec<_>) = (0..30).map(run_model).unzip();
+        assert_eq!(stale_counts, [0; 30]);
+        assert!(hit_counts.iter().sum::<usize>() > 10_000, "{hit_counts:?}");
+    }
+
+    #[cfg(debug_assertions)]
+    #[test]
+    fn model_detects_planted_bugs() {
+        for bug in [PlantedBug::IgnoreChangesDuringFill, PlantedBug::IgnoreTruncationAsChange] {
+            surgepage_protocol::planted_bug::set_planted_bug(Some(bug));
+            assert!((0..30).any(|seed| run_model(seed).1 > 0), "no seed detects {bug:?}");
+        }
+    }
+}
