@@ -16,6 +16,7 @@ mod faults;
 mod file_layout;
 mod host;
 mod leases;
+pub mod ledger;
 mod load;
 mod memory_files;
 mod monitor;

@@ -1,5 +1,7 @@
 //! `surgepage demo`.
 
+mod ledger;
+
 use std::path::PathBuf;
 
 use crate::arguments::OutputArguments;
@@ -14,6 +16,9 @@ pub struct Arguments {
     /// Instead, run pgbench on PostgreSQL, replace its primary, and check the balances
     #[arg(long, conflicts_with = "output")]
     postgres: bool,
+    /// Instead, run 48 writers' transfers through a crash of the log leader, and check the balances
+    #[arg(long, conflicts_with_all = ["output", "postgres"])]
+    ledger: bool,
     #[command(flatten)]
     format: OutputArguments,
 }
@@ -21,6 +26,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.postgres {
         return super::postgres::demo::run(&arguments.format);
+    } else if arguments.ledger {
+        return ledger::run(&arguments.format);
     }
     let cpu_count = std::thread::available_parallelism()?.get();
     let (workload, options) = surgepage_bench::plan_demo(cpu_count, arguments.output);

@@ -29,4 +29,5 @@ mod pushback;
 mod reader_limits;
 mod resource_faults;
 mod security;
+mod transactions;
 mod upgrade;
