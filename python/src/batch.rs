@@ -1,6 +1,7 @@
 //! Building native records, and reading slotted pages.
 
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyMemoryView};
 use surgepage_client::native::{Operation, encode_record, slotted};
 use surgepage_client::{PAGE_SIZE, PageId};
@@ -10,7 +11,7 @@ use crate::error::create_error;
 pub type PageTuple = (u128, u32);
 type BatchRef<'py> = PyRefMut<'py, Batch>;
 
-#[pyclass(module = "surgepage")]
+#[pyclass(module = "surgepage", subclass)]
 pub struct Batch {
     pub bytes: Vec<u8>,
 }
@@ -90,6 +91,17 @@ fn push_record<'py>(
     encode_record(&mut batch.bytes, PageId::new(file, block), operation)
         .map_err(|error| create_error("InvalidRequestError", error.reason))?;
     Ok(batch)
+}
+
+pub fn convert_page_ids(page_ids: &Bound<'_, PyAny>) -> PyResult<Vec<PageId>> {
+    let convert_item = |(file, block): PageTuple| PageId::new(file, block);
+    page_ids.try_iter()?.map(|item| item?.extract().map(convert_item)).collect()
+}
+
+/// Returns a `surgepage.PageId`.
+pub fn create_page_id(py: Python<'_>, page_id: PageId) -> PyResult<Bound<'_, PyAny>> {
+    static CLASS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    CLASS.import(py, "surgepage._types", "PageId")?.call1((page_id.file.0, page_id.block))
 }
 
 /// Returns the memory of any bytes-like `object`. PyO3's own conversion would instead take one byte

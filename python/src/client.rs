@@ -1,128 +1,175 @@
 //! Reads, leases and status.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use surgepage_client::blocking::{BlockingClient, BoundClient};
 use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Position};
 
-use crate::batch::PageTuple;
+use crate::batch::{PageTuple, convert_page_ids};
 use crate::error::create_error;
-use crate::runtime::{BlockingRuntime, ProcessLocal, convert_seconds};
-use crate::subscription::Subscription;
+use crate::runtime::{Call, Executor, ProcessLocal, convert_seconds};
+use crate::subscription::{Source, Subscription};
+use crate::transaction::TransactionRun;
 use crate::writer::Writer;
 
-/// How long the constructor tries to connect.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A Rust client and the runtime of its connections.
-type Connections = (surgepage_client::Client, BlockingRuntime);
+type RustClient = surgepage_client::Client;
 
 #[pyclass(module = "surgepage", frozen)]
 pub struct Client {
-    for_reads: ProcessLocal<Connections>,
-    /// Its thread also follows the log's epoch and the replicas' addresses between calls.
-    for_writers: ProcessLocal<Connections>,
+    clients: ProcessLocal<BlockingClient>,
+    is_asyncio: bool,
+    has_cache: bool,
 }
 
 #[pymethods]
 impl Client {
     #[new]
-    #[pyo3(signature = (cluster, *, credential = None, timeout = 10.0))]
+    #[pyo3(signature = (cluster, *, credential = None, timeout = 10.0, cache_size = 0))]
     fn new(
         py: Python<'_>,
         cluster: PathBuf,
         credential: Option<&str>,
         timeout: f64,
+        cache_size: usize,
     ) -> PyResult<Self> {
-        let mut config =
-            ClusterConfig::load(&cluster).map_err(|error| create_error("ConfigError", error))?;
-        if let Some(name) = credential {
-            config.select_credential(name);
-        }
-        let timeout = convert_seconds("timeout", timeout)?;
-        let client = surgepage_client::Client::new(&config)
-            .map_err(|error| create_error("ConfigError", error))?
-            .with_timeout(timeout);
-        let (inline_runtime, threaded_runtime) =
-            (BlockingRuntime::create_inline()?, BlockingRuntime::create_threaded()?);
-        let sibling = client.create_sibling();
-        let poller = sibling.clone();
-        threaded_runtime.spawn_task(async move { poller.discover_replicas().await });
-        // The first call reports why a cluster cannot be used.
-        inline_runtime.wait_for(py, async {
-            let _ = client.with_timeout(timeout.min(CONNECT_TIMEOUT)).open_connections().await;
+        let this = Self::create(cluster, credential, timeout, cache_size, false)?;
+        let inline = &this.clients.get()?.inline;
+        this.bind_executor(inline).1.wait_for(py, async {
+            inline.try_to_connect().await;
             Ok(())
         })?;
-        Ok(Self {
-            for_reads: ProcessLocal::new((client, inline_runtime)),
-            for_writers: ProcessLocal::new((sibling, threaded_runtime)),
-        })
+        Ok(this)
+    }
+
+    /// Creates a client whose calls return futures, for `surgepage.aio`.
+    #[staticmethod]
+    fn _create_for_asyncio(
+        cluster: PathBuf,
+        credential: Option<&str>,
+        timeout: f64,
+        cache_size: usize,
+    ) -> PyResult<Self> {
+        Self::create(cluster, credential, timeout, cache_size, true)
     }
 
     #[pyo3(signature = (page_id, position = None))]
-    fn get_page<'py>(
+    fn get_page(
         &self,
-        py: Python<'py>,
+        py: Python<'_>,
         page_id: PageTuple,
         position: Option<u64>,
-    ) -> PyResult<Option<Bound<'py, PyBytes>>> {
-        let page_id = PageId::new(page_id.0, page_id.1);
-        let page =
-            self.run_read(py, position, |client, position| client.get_page(page_id, position))?;
-        Ok(page.map(|page| PyBytes::new(py, &page)))
+    ) -> PyResult<Py<PyAny>> {
+        let (page_id, (client, executor)) = (PageId::new(page_id.0, page_id.1), self.get_reader()?);
+        self.run_read(py, &executor, async move {
+            read_at(&client, position, |position| client.get_page(page_id, position)).await
+        })
     }
 
     #[pyo3(signature = (page_ids, position = None))]
-    fn get_pages<'py>(
+    fn get_pages(&self, page_ids: &Bound<'_, PyAny>, position: Option<u64>) -> PyResult<Py<PyAny>> {
+        let (ids, (client, executor)) = (convert_page_ids(page_ids)?, self.get_reader()?);
+        self.run_read(page_ids.py(), &executor, async move {
+            read_at(&client, position, |position| client.get_pages(&ids, position)).await
+        })
+    }
+
+    #[pyo3(signature = (page_ids, position = None))]
+    fn get_page_versions(
         &self,
-        page_ids: &Bound<'py, PyAny>,
+        page_ids: &Bound<'_, PyAny>,
         position: Option<u64>,
-    ) -> PyResult<Vec<Option<Bound<'py, PyBytes>>>> {
-        let py = page_ids.py();
-        let page_ids = page_ids
-            .try_iter()?
-            .map(|item| item?.extract().map(|(file, block): PageTuple| PageId::new(file, block)));
-        let page_ids: Vec<PageId> = page_ids.collect::<PyResult<_>>()?;
-        let pages =
-            self.run_read(py, position, |client, position| client.get_pages(&page_ids, position))?;
-        Ok(pages.into_iter().map(|page| page.map(|page| PyBytes::new(py, &page))).collect())
+    ) -> PyResult<Py<PyAny>> {
+        let (ids, (client, executor)) = (convert_page_ids(page_ids)?, self.get_reader()?);
+        self.run_read(page_ids.py(), &executor, async move {
+            let read = |position| client.get_page_versions(&ids, position);
+            let versions = read_at(&client, position, read).await?.into_iter();
+            Ok(Vec::from_iter(versions.map(|version| (version.page, version.last_change.0))))
+        })
     }
 
     #[pyo3(signature = (file, position = None))]
-    fn get_file_size(&self, py: Python<'_>, file: u128, position: Option<u64>) -> PyResult<u64> {
-        self.run_read(py, position, |client, position| client.get_file_size(FileId(file), position))
+    fn get_file_size(
+        &self,
+        py: Python<'_>,
+        file: u128,
+        position: Option<u64>,
+    ) -> PyResult<Py<PyAny>> {
+        let (client, executor) = self.get_reader()?;
+        executor.run_read(py, async move {
+            read_at(&client, position, |position| client.get_file_size(FileId(file), position))
+                .await
+        })
     }
 
-    fn get_saved_position(&self, py: Python<'_>) -> PyResult<u64> {
-        Ok(self.run_call(py, |client| client.get_saved_position())?.0)
+    fn get_saved_position(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let (client, executor) = self.get_reader()?;
+        executor.run_read(py, async move { Ok(client.get_saved_position().await?.0) })
     }
 
-    fn accept_epoch(&self, py: Python<'_>) -> PyResult<()> {
-        self.run_call(py, |client| client.accept_epoch())
+    fn accept_epoch(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let (client, executor) = self.get_reader()?;
+        executor.run_command(py, async move { client.accept_epoch().await })
     }
 
-    fn get_status<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let status = self.run_call(py, |client| async { Ok(client.get_cluster_status().await) })?;
-        py.import("json")?.call_method1("loads", (serde_json::json!(status).to_string(),))
+    fn get_status(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let (client, executor) = self.get_reader()?;
+        let call = async move { Ok(serde_json::json!(client.get_cluster_status().await)) };
+        executor.run_and_convert(py, call, convert_json)
+    }
+
+    fn get_cache_statistics(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        convert_json(py, serde_json::json!(self.get_reader()?.0.get_cache_statistics()))
     }
 
     #[pyo3(signature = (*, exclusive = false))]
-    fn open_writer(&self, py: Python<'_>, exclusive: bool) -> PyResult<Writer> {
-        let (client, runtime) = self.for_writers.get()?;
-        let writer = match exclusive {
-            true => runtime.wait_for(py, client.open_exclusive_writer())?,
-            false => runtime.wait_for(py, client.open_writer())?,
+    fn open_writer(this: Py<Self>, py: Python<'_>, exclusive: bool) -> PyResult<Py<PyAny>> {
+        let (client, executor) = this.get().get_background_client()?;
+        let open = async move {
+            if exclusive {
+                client.open_exclusive_writer().await
+            } else {
+                client.open_writer().await
+            }
         };
-        Ok(Writer::new(writer, runtime.clone()))
+        executor.run_and_convert(py, open, move |py, writer| {
+            Writer::new(writer, this.get().get_background_client()?.1).into_py_any(py)
+        })
     }
 
-    fn acquire_lease(&self, py: Python<'_>, position: u64, duration: f64) -> PyResult<u64> {
+    fn run_transaction<'py>(
+        this: &Bound<'py, Self>,
+        function: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let module = this.py().import("surgepage._transaction")?;
+        module.call_method1("run_attempts", (this.get()._begin_transaction()?, function))
+    }
+
+    fn _begin_transaction(&self) -> PyResult<TransactionRun> {
+        self.get_reader().map(|(client, executor)| TransactionRun::new(&client, executor))
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let (client, executor) = self.get_reader()?;
+        executor.run_command(py, async move { client.close_transaction_writer().await })
+    }
+
+    fn __enter__(client: PyRef<'_, Self>) -> PyRef<'_, Self> {
+        client
+    }
+
+    #[pyo3(signature = (*exception_info))]
+    fn __exit__(&self, exception_info: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
+        self.close(exception_info.py())
+    }
+
+    fn acquire_lease(&self, py: Python<'_>, position: u64, duration: f64) -> PyResult<Py<PyAny>> {
         let duration = convert_seconds("duration", duration)?;
         // This runtime releases the lease of an interrupted call without waiting for another call.
-        let (client, runtime) = self.for_writers.get()?;
-        Ok(runtime.wait_for(py, client.acquire_lease(Position(position), duration))?.0)
+        let (client, executor) = self.get_background_client()?;
+        let call = async move { Ok(client.acquire_lease(Position(position), duration).await?.0) };
+        executor.run_call(py, call)
     }
 
     fn renew_lease(
@@ -131,47 +178,89 @@ impl Client {
         lease: u64,
         position: u64,
         duration: f64,
-    ) -> PyResult<u64> {
+    ) -> PyResult<Py<PyAny>> {
         let duration = convert_seconds("duration", duration)?;
-        Ok(self
-            .run_call(py, |client| {
-                client.renew_lease(LeaseId(lease), Position(position), duration)
-            })?
-            .0)
+        let (client, executor) = self.get_reader()?;
+        executor.run_call(py, async move {
+            Ok(client.renew_lease(LeaseId(lease), Position(position), duration).await?.0)
+        })
     }
 
-    fn release_lease(&self, py: Python<'_>, lease: u64) -> PyResult<()> {
-        self.run_call(py, |client| client.release_lease(LeaseId(lease)))
+    fn release_lease(&self, py: Python<'_>, lease: u64) -> PyResult<Py<PyAny>> {
+        let (client, executor) = self.get_reader()?;
+        executor.run_command(py, async move { client.release_lease(LeaseId(lease)).await })
     }
 
     fn subscribe(&self, start: u64) -> PyResult<Subscription> {
-        let (client, runtime) = self.for_reads.get()?;
-        Ok(Subscription::new(client.subscribe(Position(start)), runtime.clone()))
+        let (client, executor) = self.get_reader()?;
+        Ok(Subscription::new(Source::Batches(client.subscribe(Position(start))), executor))
+    }
+
+    fn subscribe_page_changes(&self, start: u64) -> PyResult<Subscription> {
+        // It forwards the changes to other clients, also between calls.
+        let (client, executor) = self.get_background_client()?;
+        let _runtime_guard = executor.runtime.enter();
+        let source = Source::PageChanges(client.subscribe_page_changes(Position(start)));
+        Ok(Subscription::new(source, executor.clone()))
     }
 }
 
 impl Client {
-    fn run_call<'a, T: Send, Call: Future<Output = Result<T, ClientError>> + Send>(
-        &'a self,
-        py: Python<'_>,
-        start_call: impl FnOnce(&'a surgepage_client::Client) -> Call,
-    ) -> PyResult<T> {
-        let (client, runtime) = self.for_reads.get()?;
-        runtime.wait_for(py, start_call(client))
+    fn create(
+        cluster: PathBuf,
+        credential: Option<&str>,
+        timeout: f64,
+        cache_size: usize,
+        is_asyncio: bool,
+    ) -> PyResult<Self> {
+        let mut config =
+            ClusterConfig::load(&cluster).map_err(|error| create_error("ConfigError", error))?;
+        if let Some(name) = credential {
+            config.select_credential(name);
+        }
+        let clients =
+            BlockingClient::new(&config, convert_seconds("timeout", timeout)?, cache_size)
+                .map_err(|error| create_error("ConfigError", error))?;
+        Ok(Self { clients: ProcessLocal::new(clients), is_asyncio, has_cache: cache_size > 0 })
     }
 
-    /// Runs `read` at `position`, or without one at the end of the saved log.
-    fn run_read<'a, T: Send, Call: Future<Output = Result<T, ClientError>> + Send>(
-        &'a self,
-        py: Python<'_>,
-        position: Option<u64>,
-        read: impl Fn(&'a surgepage_client::Client, Position) -> Call + Send,
-    ) -> PyResult<T> {
-        match position {
-            Some(position) => self.run_call(py, |client| read(client, Position(position))),
-            None => self.run_call(py, |client| {
-                client.read_at_saved_position(move |position| read(client, position))
-            }),
-        }
+    fn bind_executor(&self, bound: &BoundClient) -> (RustClient, Executor) {
+        let executor = Executor { runtime: bound.runtime.clone(), is_asyncio: self.is_asyncio };
+        (bound.client.clone(), executor)
     }
+
+    fn get_reader(&self) -> PyResult<(RustClient, Executor)> {
+        let BlockingClient { inline, threaded } = self.clients.get()?;
+        Ok(self.bind_executor(if self.is_asyncio { threaded } else { inline }))
+    }
+
+    fn get_background_client(&self) -> PyResult<(RustClient, Executor)> {
+        Ok(self.bind_executor(&self.clients.get()?.threaded))
+    }
+
+    /// A hit in the cache needs no other thread.
+    fn run_read<T: for<'py> IntoPyObject<'py> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        executor: &Executor,
+        read: impl Call<T>,
+    ) -> PyResult<Py<PyAny>> {
+        if self.has_cache { executor.run_call(py, read) } else { executor.run_read(py, read) }
+    }
+}
+
+/// Runs `read` at `position`, or without one at the end of the saved log.
+async fn read_at<T, Read: Future<Output = Result<T, ClientError>>>(
+    client: &RustClient,
+    position: Option<u64>,
+    read: impl Fn(Position) -> Read,
+) -> Result<T, ClientError> {
+    match position {
+        Some(position) => read(Position(position)).await,
+        None => Box::pin(client.read_at_saved_position(read)).await,
+    }
+}
+
+fn convert_json(py: Python<'_>, value: serde_json::Value) -> PyResult<Py<PyAny>> {
+    Ok(py.import("json")?.call_method1("loads", (value.to_string(),))?.unbind())
 }

@@ -1,7 +1,9 @@
 //! The mapping from client errors to the classes of `surgepage.errors`.
 
 use pyo3::prelude::*;
-use surgepage_client::{ClientError, ServiceError};
+use surgepage_client::{ClientError, ErrorKind};
+
+use crate::batch::create_page_id;
 
 pub fn create_error(class_name: &str, message: impl ToString) -> PyErr {
     Python::attach(|py| {
@@ -13,30 +15,22 @@ pub fn create_error(class_name: &str, message: impl ToString) -> PyErr {
 }
 
 pub fn convert_error(error: ClientError) -> PyErr {
-    let (class_name, attribute) = match &error {
-        ClientError::Service(cause) | ClientError::Handshake { cause, .. } => match *cause {
-            ServiceError::NotYetReceived { received, .. } => {
-                ("NotYetReceivedError", Some(("received", received)))
+    let (kind, position) = error.classify();
+    let exception = create_error(&format!("{kind:?}Error"), &error);
+    let add_attributes = |py: Python<'_>| {
+        let value = exception.value(py);
+        let position_name = match kind {
+            ErrorKind::NotYetReceived => "received",
+            ErrorKind::TooOld => "oldest_readable",
+            ErrorKind::PositionMismatch => "log_end",
+            ErrorKind::Conflict => {
+                let pages = error.get_conflict_pages().iter().map(|id| create_page_id(py, *id));
+                value.setattr("pages", pages.collect::<PyResult<Vec<_>>>()?)?;
+                "position"
             }
-            ServiceError::TooOld { oldest_readable, .. } => {
-                ("TooOldError", Some(("oldest_readable", oldest_readable)))
-            }
-            ServiceError::PositionMismatch { log_end, .. } => {
-                ("PositionMismatchError", Some(("log_end", log_end)))
-            }
-            ServiceError::LeaseEnded { .. } => ("LeaseEndedError", None),
-            ServiceError::Fenced { .. } => ("FencedError", None),
-            ServiceError::Corrupt { .. } => ("CorruptError", None),
-            ServiceError::PermissionDenied { .. } => ("PermissionDeniedError", None),
-            _ if cause.is_retryable() => ("UnavailableError", None),
-            _ => ("InvalidRequestError", None),
-        },
-        ClientError::Connection { .. } | ClientError::Timeout { .. } => ("UnavailableError", None),
-        ClientError::EpochEnded { .. } => ("EpochEndedError", None),
-        ClientError::Aborted { .. } => ("AbortedError", None),
-        ClientError::OutcomeUnknown { .. } => ("OutcomeUnknownError", None),
+            _ => return Ok(()),
+        };
+        value.setattr(position_name, position.map(|position| position.0))
     };
-    let exception = create_error(class_name, &error);
-    let Some((name, position)) = attribute else { return exception };
-    Python::attach(|py| exception.value(py).setattr(name, position.0)).err().unwrap_or(exception)
+    Python::attach(add_attributes).err().unwrap_or(exception)
 }

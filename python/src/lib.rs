@@ -1,10 +1,12 @@
 //! `surgepage._native`: the Rust client for Python. `_native.pyi` documents its interface.
 
+mod asyncio;
 mod batch;
 mod client;
 mod error;
 mod runtime;
 mod subscription;
+mod transaction;
 mod writer;
 
 #[pyo3::pymodule]

@@ -1,15 +1,17 @@
-//! Waiting for futures from Python threads.
+//! Waiting for futures from Python threads and from asyncio.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
+use pyo3::{IntoPyObjectExt, intern};
 use surgepage_client::ClientError;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 
+use crate::asyncio::{Canceller, Outcome, complete_future, create_future};
 use crate::error::convert_error;
 
 /// How often a waiting call lets Python handle signals such as Ctrl-C.
@@ -45,26 +47,80 @@ impl<T> Drop for ProcessLocal<T> {
     }
 }
 
+/// The future of a client call.
+pub trait Call<T>: Future<Output = Result<T, ClientError>> + Send + 'static {}
+impl<T, F: Future<Output = Result<T, ClientError>> + Send + 'static> Call<T> for F {}
+
+/// Runs calls. Each returns its result, or for `surgepage.aio` an `asyncio.Future` of that.
 #[derive(Clone)]
-pub struct BlockingRuntime(Arc<Runtime>);
+pub struct Executor {
+    pub runtime: Arc<Runtime>,
+    pub is_asyncio: bool,
+}
 
-impl BlockingRuntime {
-    /// Creates a runtime that the calling threads drive, which saves two wake-ups in each call.
-    pub fn create_inline() -> PyResult<Self> {
-        Self::build(&mut Builder::new_current_thread())
+impl Executor {
+    pub fn run_call<T: for<'py> IntoPyObject<'py> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        call: impl Call<T>,
+    ) -> PyResult<Py<PyAny>> {
+        self.run_and_convert(py, call, |py, value| value.into_py_any(py))
     }
 
-    /// Creates a runtime with a thread of its own, whose tasks also run between calls.
-    pub fn create_threaded() -> PyResult<Self> {
-        Self::build(Builder::new_multi_thread().worker_threads(1).thread_name("surgepage"))
+    /// Like [`Self::run_call`], for a call without a value.
+    pub fn run_command(&self, py: Python<'_>, call: impl Call<()>) -> PyResult<Py<PyAny>> {
+        self.run_and_convert(py, call, |py, ()| Ok(py.None()))
     }
 
-    fn build(builder: &mut Builder) -> PyResult<Self> {
-        Ok(Self(builder.enable_all().build()?.into()))
+    /// Runs `call`, which starts on this thread, so calls keep their order. `convert` may be dropped
+    /// on the runtime's thread, so it must not own an executor.
+    pub fn run_and_convert<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        call: impl Call<T>,
+        convert: impl FnOnce(Python<'_>, T) -> PyResult<Py<PyAny>> + Send + 'static,
+    ) -> PyResult<Py<PyAny>> {
+        if !self.is_asyncio {
+            return convert(py, self.wait_for(py, call)?);
+        }
+        let ((future, queue), mut call) = (create_future(py)?, Box::pin(call));
+        let create_outcome = |result: Result<T, ClientError>| -> Outcome {
+            Box::new(|py| convert(py, result.map_err(convert_error)?))
+        };
+        if let Poll::Ready(result) = self.poll_once(call.as_mut()) {
+            complete_future(&future, create_outcome(result))?;
+        } else {
+            let target = future.clone().unbind();
+            let task = async move { queue.push_outcome(target, create_outcome(call.await)) };
+            let canceller = Canceller(self.runtime.spawn(task).abort_handle());
+            future.call_method1(intern!(py, "add_done_callback"), (canceller,))?;
+        }
+        Ok(future.unbind())
     }
 
-    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.0.spawn(task);
+    /// Like [`Self::run_call`], for a call that has no effect and a timeout. It costs the event loop
+    /// less, because it starts on the runtime's thread, and is not cancelled with its future.
+    pub fn run_read<T: for<'py> IntoPyObject<'py> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        call: impl Call<T>,
+    ) -> PyResult<Py<PyAny>> {
+        if !self.is_asyncio {
+            return self.run_call(py, call);
+        }
+        let (future, queue) = create_future(py)?;
+        let (target, call) = (future.clone().unbind(), Box::pin(call));
+        self.runtime.spawn(async move {
+            let result = call.await;
+            queue
+                .push_outcome(target, Box::new(|py| result.map_err(convert_error)?.into_py_any(py)))
+        });
+        Ok(future.unbind())
+    }
+
+    fn poll_once<T>(&self, future: Pin<&mut impl Future<Output = T>>) -> Poll<T> {
+        let _runtime_guard = self.runtime.enter();
+        future.poll(&mut Context::from_waker(Waker::noop()))
     }
 
     /// Runs `future` without the GIL. A signal handler's exception cancels it.
@@ -75,14 +131,12 @@ impl BlockingRuntime {
     ) -> PyResult<T> {
         let mut future = pin!(future);
         // A call that need not wait, such as most submissions, keeps the GIL and sets no timer.
-        let runtime_guard = self.0.enter();
-        if let Poll::Ready(result) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+        if let Poll::Ready(result) = self.poll_once(future.as_mut()) {
             return result.map_err(convert_error);
         }
-        drop(runtime_guard);
         loop {
             let step = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
-            match py.detach(|| self.0.block_on(step)) {
+            match py.detach(|| self.runtime.block_on(step)) {
                 Ok(result) => return result.map_err(convert_error),
                 Err(_) => py.check_signals().and_then(|()| check_event_loop(py))?,
             }

@@ -1,63 +1,104 @@
 //! Appends.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{FutureExt, Shared};
+use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use surgepage_client::{ClientError, Position};
+use surgepage_client::{AppendCondition, ClientError, Position};
 
-use crate::batch::{Batch, convert_buffer};
-use crate::error::convert_error;
-use crate::runtime::{BlockingRuntime, ProcessLocal, convert_seconds};
+use crate::batch::{Batch, convert_buffer, convert_page_ids};
+use crate::error::{convert_error, create_error};
+use crate::runtime::{Call, Executor, ProcessLocal, convert_seconds};
 
 #[pyclass(module = "surgepage", frozen)]
 pub struct Writer {
     /// No lock guards it, because a signal handler may call a method while another one waits.
-    state: ProcessLocal<(surgepage_client::Writer, BlockingRuntime)>,
+    state: ProcessLocal<(Arc<surgepage_client::Writer>, Executor)>,
     #[pyo3(get)]
     initial_log_end: u64,
 }
 
 impl Writer {
-    pub fn new(writer: surgepage_client::Writer, runtime: BlockingRuntime) -> Self {
+    pub fn new(writer: surgepage_client::Writer, executor: Executor) -> Self {
         let initial_log_end = writer.get_initial_log_end().0;
-        Self { state: ProcessLocal::new((writer, runtime)), initial_log_end }
+        Self { state: ProcessLocal::new((writer.into(), executor)), initial_log_end }
+    }
+
+    fn prepare_submission(
+        &self,
+        batch: &Bound<'_, PyAny>,
+        expected_start: Option<u64>,
+        unchanged_since: Option<u64>,
+        page_lists: [Option<&Bound<'_, PyAny>>; 2],
+    ) -> PyResult<impl Call<surgepage_client::PendingAppend> + use<>> {
+        let bytes = match batch.cast::<Batch>() {
+            Ok(batch) => batch.try_borrow()?.bytes.clone(),
+            Err(_) => convert_buffer(batch)?.as_bytes().to_vec(),
+        };
+        let [read_pages, unchecked_pages] =
+            page_lists.map(|pages| pages.map_or(Ok(Vec::new()), convert_page_ids));
+        let (read_pages, unchecked_pages) = (read_pages?, unchecked_pages?);
+        if unchanged_since.is_none() && !(read_pages.is_empty() && unchecked_pages.is_empty()) {
+            let reason = "read_pages and unchecked_pages need unchanged_since";
+            return Err(create_error("InvalidRequestError", reason));
+        }
+        let condition = unchanged_since.map(|position| AppendCondition {
+            unchanged_since: Position(position),
+            read_pages,
+            unchecked_pages,
+        });
+        let writer = self.state.get()?.0.clone();
+        Ok(async move { writer.submit_if(bytes, expected_start.map(Position), condition).await })
     }
 }
 
 #[pymethods]
 impl Writer {
-    #[pyo3(signature = (batch, *, expected_start = None))]
+    #[pyo3(signature = (
+        batch, *, expected_start = None, unchanged_since = None, read_pages = None,
+        unchecked_pages = None
+    ))]
     fn append(
         &self,
-        py: Python<'_>,
         batch: &Bound<'_, PyAny>,
         expected_start: Option<u64>,
-    ) -> PyResult<Appended> {
-        self.submit(py, batch, expected_start)?.wait(py, None)
+        unchanged_since: Option<u64>,
+        read_pages: Option<&Bound<'_, PyAny>>,
+        unchecked_pages: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Py<PyAny>> {
+        let page_lists = [read_pages, unchecked_pages];
+        let submit = self.prepare_submission(batch, expected_start, unchanged_since, page_lists)?;
+        self.state.get()?.1.run_call(batch.py(), async { submit.await?.await.map(Appended::from) })
     }
 
-    #[pyo3(signature = (batch, *, expected_start = None))]
+    #[pyo3(signature = (
+        batch, *, expected_start = None, unchanged_since = None, read_pages = None,
+        unchecked_pages = None
+    ))]
     fn submit(
-        &self,
-        py: Python<'_>,
+        writer: Py<Self>,
         batch: &Bound<'_, PyAny>,
         expected_start: Option<u64>,
-    ) -> PyResult<PendingAppend> {
-        let bytes = match batch.cast::<Batch>() {
-            Ok(batch) => batch.try_borrow()?.bytes.clone(),
-            Err(_) => convert_buffer(batch)?.as_bytes().to_vec(),
-        };
-        let (writer, runtime) = self.state.get()?;
-        let pending = runtime.wait_for(py, writer.submit(bytes, expected_start.map(Position)))?;
-        Ok(PendingAppend { state: ProcessLocal::new((pending.shared(), runtime.clone())) })
+        unchanged_since: Option<u64>,
+        read_pages: Option<&Bound<'_, PyAny>>,
+        unchecked_pages: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Py<PyAny>> {
+        let (this, page_lists) = (writer.get(), [read_pages, unchecked_pages]);
+        let submit = this.prepare_submission(batch, expected_start, unchanged_since, page_lists)?;
+        let owner = writer.clone_ref(batch.py());
+        this.state.get()?.1.run_and_convert(batch.py(), submit, move |py, pending| {
+            let executor = owner.get().state.get()?.1.clone();
+            PendingAppend { state: ProcessLocal::new((pending.shared(), executor)) }.into_py_any(py)
+        })
     }
 
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
-        let (writer, runtime) = self.state.get()?;
-        runtime.wait_for(py, writer.close_by_reference())
+    fn close(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let (writer, executor) = self.state.get()?.clone();
+        executor.run_command(py, async move { writer.close_by_reference().await })
     }
 
     fn __enter__(writer: PyRef<'_, Self>) -> PyRef<'_, Self> {
@@ -65,41 +106,47 @@ impl Writer {
     }
 
     #[pyo3(signature = (*exception_info))]
-    fn __exit__(&self, py: Python<'_>, exception_info: &Bound<'_, PyTuple>) -> PyResult<()> {
-        let (writer, runtime) = self.state.get()?;
-        let result = runtime.wait_for(py, writer.close_by_reference().map(Ok))?;
-        match (result, exception_info.get_item(1)) {
-            // The caller's handler for a refusal that leaves the block must still see that refusal.
-            (Err(ClientError::Aborted { cause }), Ok(exception))
-                if exception.to_string() == cause.to_string() =>
-            {
-                let note = "The writer's later batches were aborted.";
-                exception.call_method1("add_note", (note,)).map(drop)
+    fn __exit__(&self, exception_info: &Bound<'_, PyTuple>) -> PyResult<Py<PyAny>> {
+        let (writer, executor) = self.state.get()?.clone();
+        let exception = exception_info.get_item(1).ok().map(Bound::unbind);
+        let close = async move { Ok(writer.close_by_reference().await) };
+        executor.run_and_convert(exception_info.py(), close, |py, result| {
+            match (result, exception) {
+                // The caller's handler for a refusal that leaves the block must still see that refusal.
+                (Err(ClientError::Aborted { cause }), Some(exception))
+                    if exception.to_string() == cause.to_string() =>
+                {
+                    exception.call_method1(
+                        py,
+                        "add_note",
+                        ("The writer's later batches were aborted.",),
+                    )
+                }
+                (result, _) => result.map(|()| py.None()).map_err(convert_error),
             }
-            (result, _) => result.map_err(convert_error),
-        }
+        })
     }
 }
 
 #[pyclass(module = "surgepage", frozen)]
 pub struct PendingAppend {
-    state: ProcessLocal<(Shared<surgepage_client::PendingAppend>, BlockingRuntime)>,
+    state: ProcessLocal<(Shared<surgepage_client::PendingAppend>, Executor)>,
 }
 
 #[pymethods]
 impl PendingAppend {
     #[pyo3(signature = (timeout = None))]
-    fn wait(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Appended> {
+    fn wait(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Py<PyAny>> {
         let timeout =
             timeout.map_or(Ok(Duration::MAX), |seconds| convert_seconds("timeout", seconds))?;
-        let (pending, runtime) = self.state.get()?;
-        let appended = runtime.wait_for(py, async {
-            tokio::time::timeout(timeout, pending.clone()).await.ok().transpose()
-        })?;
-        let appended = appended.ok_or_else(|| {
-            PyTimeoutError::new_err(format!("the batch is still in flight after {timeout:?}"))
-        })?;
-        Ok(Appended { start: appended.start.0, end: appended.end.0 })
+        let (pending, executor) = self.state.get()?.clone();
+        let wait = async move { tokio::time::timeout(timeout, pending).await.ok().transpose() };
+        executor.run_and_convert(py, wait, move |py, appended| {
+            let appended = appended.ok_or_else(|| {
+                PyTimeoutError::new_err(format!("the batch is still in flight after {timeout:?}"))
+            })?;
+            Appended::from(appended).into_py_any(py)
+        })
     }
 }
 
@@ -114,5 +161,11 @@ pub struct Appended {
 impl Appended {
     fn __repr__(&self) -> String {
         format!("Appended(start={}, end={})", self.start, self.end)
+    }
+}
+
+impl From<surgepage_client::Appended> for Appended {
+    fn from(appended: surgepage_client::Appended) -> Self {
+        Self { start: appended.start.0, end: appended.end.0 }
     }
 }

@@ -1,6 +1,7 @@
 """The Python client of surgepage.
 
-Calls block, release the GIL and may be made from many threads at once.
+Calls block, release the GIL and may be made from many threads at once. `surgepage.aio` has them
+for asyncio.
 
     client = surgepage.Client("dev/cluster.toml")
     page_id = surgepage.PageId(file=1, block=0)
@@ -9,6 +10,7 @@ Calls block, release the GIL and may be made from many threads at once.
     page = client.get_page(page_id, appended.end)
 """
 
+from surgepage import aio, errors
 from surgepage._native import (
     PAGE_SIZE,
     Appended,
@@ -19,7 +21,8 @@ from surgepage._native import (
     Writer,
     list_entries,
 )
-from surgepage._page_id import PageId
+from surgepage._transaction import Transaction
+from surgepage._types import PageChanges, PageId, Truncation
 from surgepage.errors import SurgepageError
 
 __all__ = [
@@ -27,10 +30,15 @@ __all__ = [
     "Appended",
     "Batch",
     "Client",
+    "PageChanges",
     "PageId",
     "PendingAppend",
     "Subscription",
     "SurgepageError",
+    "Transaction",
+    "Truncation",
     "Writer",
+    "aio",
+    "errors",
     "list_entries",
 ]

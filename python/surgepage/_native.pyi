@@ -1,8 +1,12 @@
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from os import PathLike
-from typing import Any, Final, Self, final
+from types import GenericAlias
+from typing import Any, Final, Generic, Self, final
 
-from typing_extensions import Buffer
+from typing_extensions import Buffer, TypeVar, disjoint_base
+
+from surgepage._transaction import Transaction
+from surgepage._types import PageChanges
 
 __all__ = [
     "PAGE_SIZE",
@@ -17,14 +21,25 @@ __all__ = [
 
 PAGE_SIZE: Final[int]
 
+_Item = TypeVar("_Item", default=tuple[Appended, bytes])
+_Result = TypeVar("_Result")
+
 @final
 class Client:
     """Connections to one cluster. A child of `fork` must create its own client."""
 
     def __new__(
-        cls, cluster: str | PathLike[str], *, credential: str | None = None, timeout: float = 10.0
+        cls,
+        cluster: str | PathLike[str],
+        *,
+        credential: str | None = None,
+        timeout: float = 10.0,
+        cache_size: int = 0,
     ) -> Self:
-        """Load the configuration file `cluster`. Each call retries for `timeout` seconds."""
+        """Load the configuration file `cluster`. Each call retries for `timeout` seconds.
+
+        Page reads use a cache of `cache_size` bytes, which is exact at every position.
+        """
 
     def get_page(self, page_id: tuple[int, int], position: int | None = None) -> bytes | None:
         """Return the page exactly as of `position`, or None if it is unwritten there.
@@ -36,6 +51,14 @@ class Client:
         self, page_ids: Iterable[tuple[int, int]], position: int | None = None
     ) -> list[bytes | None]:
         """Read many pages at one position, from all their servers at once."""
+
+    def get_page_versions(
+        self, page_ids: Iterable[tuple[int, int]], position: int | None = None
+    ) -> list[tuple[bytes | None, int]]:
+        """Like `get_pages`, with the position of each page's last change.
+
+        A change before `history` is rounded up, but never past `position`.
+        """
 
     def get_file_size(self, file: int, position: int | None = None) -> int:
         """Return 1 + the highest written block of `file`, or 0 if it has none."""
@@ -49,6 +72,22 @@ class Client:
     def get_status(self) -> dict[str, Any]:
         """Return the state of every node, as `surgepage status --json` prints it."""
 
+    def get_cache_statistics(self) -> dict[str, int]:
+        """Return `hit_count`, `miss_count`, `used_bytes`, `feed_bytes` and `feed_position`."""
+
+    def run_transaction(self, function: Callable[[Transaction], _Result]) -> _Result:
+        """Call `function`, commit its records atomically, and repeat both after a conflict.
+
+        Transactions are strictly serializable, and the oldest on a page has precedence. `function`
+        must have no other effect. Its exception saves nothing, and is raised. After
+        OutcomeUnknownError or an interrupt, the transaction may have been saved.
+        """
+
+    def close(self) -> None:
+        """End the session that transactions share. Deleting the client does the same."""
+
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *exception_info: object) -> None: ...
     def open_writer(self, *, exclusive: bool = False) -> Writer:
         """Open a writer. An exclusive one fences every other writer."""
 
@@ -66,14 +105,18 @@ class Client:
         """End `lease`."""
 
     def subscribe(self, start: int) -> Subscription:
-        """Follow the saved batches that end after the position `start`."""
+        """Follow the saved batches that end after the position `start`, with their records."""
+
+    def subscribe_page_changes(self, start: int) -> Subscription[PageChanges]:
+        """Follow the ids and positions of the pages that change after the position `start`."""
 
 @final
-class Subscription:
-    """An iterator over saved batches, each with its positions and encoded records."""
+class Subscription(Generic[_Item]):
+    """An iterator over the saved log, without a gap or a repetition."""
 
+    def __class_getitem__(cls, key: object) -> GenericAlias: ...
     def __iter__(self) -> Self: ...
-    def __next__(self) -> tuple[Appended, bytes]: ...
+    def __next__(self) -> _Item: ...
     def close(self) -> None:
         """End the iteration, also in another thread that waits."""
 
@@ -88,13 +131,33 @@ class Writer:
     def initial_log_end(self) -> int:
         """The end of the log when the session opened."""
 
-    def append(self, batch: Batch | Buffer, *, expected_start: int | None = None) -> Appended:
+    def append(
+        self,
+        batch: Batch | Buffer,
+        *,
+        expected_start: int | None = None,
+        unchanged_since: int | None = None,
+        read_pages: Iterable[tuple[int, int]] | None = None,
+        unchecked_pages: Iterable[tuple[int, int]] | None = None,
+    ) -> Appended:
         """Save `batch`, waiting through pushback and outages without a time limit.
 
         With `expected_start`, the batch is saved only if the log ends there.
+
+        With `unchanged_since`, it is saved only if no page that it writes or that is in
+        `read_pages` has changed after that position. Otherwise it raises ConflictError. Written
+        pages in `unchecked_pages` are exempt. An empty batch only checks the condition.
         """
 
-    def submit(self, batch: Batch | Buffer, *, expected_start: int | None = None) -> PendingAppend:
+    def submit(
+        self,
+        batch: Batch | Buffer,
+        *,
+        expected_start: int | None = None,
+        unchanged_since: int | None = None,
+        read_pages: Iterable[tuple[int, int]] | None = None,
+        unchecked_pages: Iterable[tuple[int, int]] | None = None,
+    ) -> PendingAppend:
         """Like `append`, but return once the batch is among the 64 that may be in flight."""
 
     def close(self) -> None:
@@ -127,7 +190,7 @@ class Appended:
     def end(self) -> int:
         """The position at which pages include the whole batch."""
 
-@final
+@disjoint_base
 class Batch:
     """Native records that are saved together. Each method adds one and returns the batch."""
 

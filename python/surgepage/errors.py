@@ -1,5 +1,7 @@
 """The errors of client calls, which are raised after the client's own retries."""
 
+from surgepage._types import PageId
+
 
 class SurgepageError(Exception):
     """The base class. `is_retryable` says whether the same call can succeed later."""
@@ -38,6 +40,16 @@ class PositionMismatchError(SurgepageError):
     """The batch was not saved, because the log does not end at `expected_start`."""
 
     log_end: int
+
+
+class ConflictError(SurgepageError):
+    """The batch was not saved, because `pages` may have changed after `unchanged_since`.
+
+    Read them again at `position` or later. The writer's other batches are not affected.
+    """
+
+    pages: list[PageId]
+    position: int
 
 
 class FencedError(SurgepageError):
