@@ -7,7 +7,7 @@ use std::path::Path;
 const LAYERS: [&str; 6] = [
     "format postgres protocol config",
     "log store worker controller placement",
-    "transport certificates disk archive monitoring client \
+    "transport certificates disk archive monitoring client c \
      postgres-compute postgres-preload postgres-process",
     "log-server page-server",
     "simulator checker bench local-cluster local-postgres probe sizing",
