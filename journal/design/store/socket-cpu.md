@@ -122,6 +122,32 @@ Not tried, with the most that each could gain here:
 
 Profile a saturated worker on a quiet machine first: only there is polling absent from these rows.
 
+## What is left at the full rate
+
+One profile of the full-rate run with TLS, on 16 Zen 5 cores, in us for each read. It includes the log's traffic and empty polls.
+
+| Part | Worker | Load generator |
+|---|--:|--:|
+| TCP and IP | 8.3 | 9.4 |
+| `epoll_wait` and entering the kernel | 2.5 | 3.7 |
+| Code with interrupts off, probably the peer's epoll callback | 1.6 | 1.4 |
+| AES-GCM and checksums | 2.4 | 2.3 |
+| Transport, and the worker or client crate | 3.4 | 2.2 |
+
+A worker's tokio adds 2.0 us, and its clock 1.6. In the two crates, most samples are on the first access to each object of a connection, since 3 ms of other work lie between its requests.
+A poll loop without tasks would remove under 1 us of that, or 1.5% of the server, and was not built.
+
+Only fewer or cheaper messages can remove a quarter, so a C program compared TCP with datagrams: one thread on each side, 48 connections, 15,600 lone reads a second, page
+copies between polls, and no encryption. The datagram server had one socket with `recvmmsg`, `sendmmsg` and segmentation offload at 1,400 bytes. The two took turns every 200 ms. Three runs, in us:
+
+| | Server | Client's send | Client's receive |
+|---|---|---|---|
+| TCP | 10.8-11.5 | 10.2-10.3 | 3.3 |
+| UDP | 8.9-9.2 | 6.1 | 3.0-3.1 |
+
+Datagrams would save 3% of the page servers' CPU and 16% of the client's, before their own loss recovery, congestion control and replay protection. They were not built.
+Sharing connections between the clients of one process would help only the benchmark, whose clients stand for separate machines.
+
 ## One core's read rate
 
 In the disk stage of `stages`, half of the server's core went to `send`, and almost half of that to one unlock, which we

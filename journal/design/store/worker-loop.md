@@ -11,7 +11,7 @@ One tokio `current_thread` runtime for each worker. Connection tasks only parse 
 Whatever arrived during a turn is the next batch, so there is no batching timer.
 
 - The scheduler is a spawned task, not the `block_on` future. tokio polls that future before the tasks that the same `epoll` call woke, which would put one more replay quantum before every read.
-- Strict priority for reads would starve replay long before the core is full, because single reads are served at their most expensive. Background work therefore runs at least every 300 us.
+- Strict priority for reads would starve replay long before the core is full, because single reads are served at their most expensive. Background work therefore runs at least every 600 us.
 - io_uring for sockets was not built. In the profile, the time is in TCP and in waking the receiver (14-18%), not in system call entry. `socket-cpu.md` measures it.
 
 ## Changes
@@ -54,13 +54,30 @@ The target is 500 MB/s for a core, and it reaches 240-320 beside other work and 
 Prefetching 12 records ahead, instead of a whole frame at once, only moved the stall to the prefetch instruction (306 and 320 MB for each CPU second, against 300 and 266; no gain on the development machine), so it was not kept.
 That points at TLB misses under nested paging. The next step is a smaller per-page state, which now spans three cache lines.
 
+## The length of a turn
+
+A turn polls the sockets, runs the runtime and the worker's checks, and switches between the code of TCP and of replay. The machine's speed varied by 20% between runs,
+so one saturated worker drew a new setting every 23 ms. It served 16,000 reads a second over TLS from 48 clients, in memory on Zen 5, while pushback kept it full of replay.
+Images a second in two runs, with a standard error of 2%, and the mean latency inside the server:
+
+| Background quantum, longest delay of it | First run | Second run | Latency, us |
+|---|--:|--:|--:|
+| 100 us, 300 us | 42,100 | 38,900 | 84, 115 |
+| 100 us, none | 42,400 | 40,400 | 241, 197 |
+| 200 us, 300 us | 44,900 | 40,500 | 145, 245 |
+| 200 us, none | 44,300 | 42,300 | 268, 271 |
+| 300 us, 300 us | 46,300 | 42,700 | 1,083, 1,343 |
+
+Not polling again after reads gains nothing. A quantum of 200 us gains about 5%. The latency at 300 us explains why that quantum once failed ([socket-cpu.md](socket-cpu.md)):
+reads kept their 200 us, and so got under half of the core. The read quantum and the delay were therefore doubled with it, which keeps every share.
+
 ## The resulting schedule
 
 | Priority | Work | Longest turn |
 |---|---|---|
 | 1 | Indexing the log, in steps of 32 KiB with memory checked before each | 200 us |
-| 2 | Reads, 16 pages of each connection in turn | 200 us |
-| 3 | Maintenance, urgent replay, then oldest-first replay within its [budget](../../../docs/controller.md) | 100 us. Reads delay it by about 300 us at most, and indexing by 2 ms. |
+| 2 | Reads, 16 pages of each connection in turn | 400 us |
+| 3 | Maintenance, urgent replay, then oldest-first replay within its [budget](../../../docs/controller.md) | 200 us. Reads delay it by about 600 us at most, and indexing by 2 ms. |
 
 While reads wait behind over 512 KiB of log, the worker receives up to 48 MiB ahead of its index, and answers those whose pages that log does not change.
 Requests that arrive during a turn form the next batch, so nothing waits for a timer.

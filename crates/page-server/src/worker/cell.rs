@@ -19,7 +19,7 @@ const CLOSES_PER_TURN: usize = 4;
 const NEW_RECEIVES_PER_TURN: usize = 16;
 
 /// Established connections receive while fewer than this many clients wait for a first turn. A read
-/// quantum serves about half as many.
+/// quantum serves about as many.
 const MAX_WAITING_CLIENTS: usize = 32;
 
 /// No borrow lasts across an `await`.

@@ -11,14 +11,15 @@ use crate::store_io::DiskFailure;
 use crate::transfer::StaleStore;
 
 /// How long one turn serves reads.
-const READ_QUANTUM: Duration = Duration::from_micros(200);
+const READ_QUANTUM: Duration = Duration::from_micros(400);
 
-/// How long one turn does background work, and so how long a new read may wait for it.
-const BACKGROUND_QUANTUM: Duration = Duration::from_micros(100);
+/// How long one turn does background work, and so how long a new read may wait for it. Half of
+/// this costs a saturated worker 5% of its replay (journal/design/store/worker-loop.md).
+const BACKGROUND_QUANTUM: Duration = Duration::from_micros(200);
 
 /// How long reads may keep background work waiting. Reads that arrive one by one can occupy a
 /// core at a fraction of its capacity, and a quantum between them only makes their batches larger.
-const MAX_BACKGROUND_DELAY: Duration = Duration::from_micros(300);
+const MAX_BACKGROUND_DELAY: Duration = Duration::from_micros(600);
 
 /// The same for saved log. A full core then grows the backlog of replay and eviction, which slows
 /// writers, instead of the receive lag, which slows reads.
