@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::{Signal, kill};
@@ -11,7 +13,6 @@ use nix::unistd::Pid;
 use surgepage_postgres_preload::message::SERVING_DEADLINE_PATH;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
-use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Member;
@@ -29,28 +30,34 @@ const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 
 /// Runs beside a postmaster that listens at `socket_path`.
 pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> Result<()> {
-    let probe_time = watch::Sender::new(Instant::now());
+    let has_probe_answer = AtomicBool::new(false);
     let send_probes = async {
         loop {
             sleep(PROBE_INTERVAL).await;
             while probe_server(&socket_path).await.is_err() {
                 sleep(SAMPLE_INTERVAL).await;
             }
-            probe_time.send_replace(Instant::now());
+            has_probe_answer.store(true, Relaxed);
         }
     };
     let sample_progress = async {
-        let (mut last_progress, mut progress_time) = (None, Instant::now());
-        let mut passed_deadline = None;
+        let (mut progress_age, mut probe_age) = (Duration::ZERO, Duration::ZERO);
+        let (mut last_progress, mut passed_deadline) = (None, None);
         loop {
+            let start_time = Instant::now();
             sleep(SAMPLE_INTERVAL).await;
+            // A pause of the agent or of the machine is no hang.
+            let step = start_time.elapsed().min(2 * SAMPLE_INTERVAL);
+            let is_answered = has_probe_answer.swap(false, Relaxed);
+            probe_age = if is_answered { Duration::ZERO } else { probe_age + step };
+            progress_age += step;
             let progress = (context.heartbeat.borrow().count, context.flusher.get_saved_position());
             // A server that waits for the log, as under pushback, does not hang.
             if last_progress.replace(progress) != Some(progress) || context.flusher.is_flushing() {
-                progress_time = Instant::now();
+                progress_age = Duration::ZERO;
             }
-            let hang_duration = (progress_time.elapsed().saturating_sub(HEARTBEAT_INTERVAL))
-                .max(probe_time.borrow().elapsed().saturating_sub(PROBE_INTERVAL));
+            let hang_duration = (progress_age.saturating_sub(HEARTBEAT_INTERVAL))
+                .max(probe_age.saturating_sub(PROBE_INTERVAL));
             context.member.update_run(|run| run.hang_duration = hang_duration);
             let run = context.member.get_run();
             if let Some((deadline, postmaster_id)) = run.serving_deadline.zip(run.postmaster_id)
