@@ -96,6 +96,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Settings, backups, takeover and minor versions](design/postgres/postgres-settings-and-takeover.md)
 - [Start time with old SLRU segments](design/postgres/postgres-start-time.md)
 - [Proving that a primary continues the log](design/postgres/postgres-stream-continuity.md)
+- [Automatic failover](design/postgres/automatic-failover.md)
 - [PostgreSQL's metadata in the log](design/postgres/metadata-in-the-log.md)
 - [Old WAL and slots on a node that starts empty](design/postgres/postgres-wal-history.md)
 

@@ -24,8 +24,8 @@ groups:
       - alert: SurgepageNoPrimary
         # A primary that crashes or hangs raises SurgepageWritesStoppedOrDiverged instead.
         expr: max by (job) (surgepage_warning{kind="no_primary"})
-        for: 5m
-        labels: { severity: warning }
+        for: 1m
+        labels: { severity: critical }
         annotations:
           summary: No PostgreSQL primary or stream has been started, or the last one was stopped.
       - alert: SurgepageNoLogLeader

@@ -14,7 +14,10 @@ the newer primary, as it does with equal settings. The settings only size the ta
 
 **Cost.** A node whose promotion fails after such a change keeps replaying, where it would have paused.
 
-**Limit.** The node still exits if the newer primary really has more transactions, prepared transactions or exclusive locks than it can hold
-(`stalled_promotion_replaces_a_primary_that_uses_its_higher_capacity`, which is expected to fail). Only an
-`open_writer` that fails if another exclusive session has opened since the check would prevent that. Abandoning the call when another primary registers
-is no fix: the request may already have fenced that primary, so two overlapping takeovers could leave none even with equal settings.
+**A newer primary that uses its capacity.** The node still exited if that primary had more transactions, prepared transactions or exclusive locks than it could hold.
+A promotion's fence now names the session that preceded its check, and the promotion starts again if another has opened
+(`stalled_promotion_spares_a_primary_that_uses_its_higher_capacity`). Abandoning the call when another primary registers was no fix: the request may
+already have fenced that primary.
+
+**Limit.** The check cannot see the settings of a primary that has fenced but has not logged them yet. If the promotion's own fence then stalls until that
+primary uses its higher capacity, the node exits as before. With `--role auto` it starts again by itself.

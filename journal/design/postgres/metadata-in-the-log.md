@@ -60,8 +60,8 @@ Seconds until the command reports, after a crash of the primary of an empty data
 | Silent | 0.58-0.60 | 1.73-1.87 |
 
 In earlier runs of 0.2.0, a promotion took 7.5 s at 150 ms, and both commands failed in an outage. A slow archive now costs more than a silent one, probably because a
-takeover loads the snapshot's manifest several times, and each read stays just below the 200 ms limit. It also still copies the WAL since the snapshot to
-its own directory before the fence, which a complete record makes unnecessary.
+takeover loads the snapshot's manifest several times, and each read stays just below the 200 ms limit. It also copied the WAL since the snapshot to
+its own directory before the fence, which [has since been dropped](automatic-failover.md).
 
 ## What still needs the archive
 
