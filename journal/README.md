@@ -19,6 +19,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Log throughput and fan-out](design/log/log-throughput.md)
 - [Fan-out to many workers](design/log/fan-out.md)
 - [Relays](design/log/relays.md)
+- [Feeds: subscribers that forward the log](design/log/feeds.md)
 - [A standby log source](design/log/standby-source.md)
 - [New replicated state, and the lag bound across elections](design/log/replicated-annotations.md)
 - [The shard map of 4,000 workers](design/log/large-shard-maps.md)
@@ -87,6 +88,8 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 ## PostgreSQL
 
 - [Running stock PostgreSQL on the cluster](design/postgres/postgres-compute-node.md)
+- [Full-page images on demand](design/postgres/postgres-full-page-writes.md)
+- [Reading the latest commit on a read node](design/postgres/postgres-read-consistency.md)
 - [Speed of PostgreSQL compute nodes](design/postgres/postgres-compute-speed.md)
 - [PostgreSQL's files without WAL](design/postgres/postgres-files-without-wal.md)
 - [WAL records above the batch size](design/postgres/postgres-large-records.md)
