@@ -42,6 +42,7 @@ use surgepage_transport::{
     BacklogLimit, Connection, FrameSender, IncomingConnection, Listener, NodeAuthorizer,
     TransportError, fault,
 };
+use tokio::runtime;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::driver::{Driver, Responder};
@@ -63,13 +64,19 @@ const MAX_BACKLOG_BYTES: usize = 128 << 20;
 /// overload cannot starve replication and heartbeats.
 const YIELD_BYTES: usize = 64 << 10;
 
-pub(crate) async fn accept_connections(mut listener: Listener, subscriptions: Subscriptions) {
+pub(crate) async fn accept_connections(
+    mut listener: Listener,
+    subscriptions: Subscriptions,
+    peer_runtime: runtime::Handle,
+) {
+    let network_runtime = runtime::Handle::current();
     let backlog_limit = BacklogLimit::new(MAX_BACKLOG_BYTES);
     let reader_limits = Arc::new(ReaderLimits::new());
     loop {
         let (backlog_limit, reader_limits) = (backlog_limit.clone(), reader_limits.clone());
         let (incoming, subscriptions) = (listener.accept().await, subscriptions.clone());
-        tokio::spawn(async move {
+        let runtime = if incoming.is_from_log_replica() { &peer_runtime } else { &network_runtime };
+        runtime.spawn(async move {
             let error =
                 serve_connection(incoming, subscriptions, backlog_limit, reader_limits).await;
             tracing::debug!(%error, "connection closed");

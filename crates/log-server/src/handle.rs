@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
@@ -34,6 +34,10 @@ const CACHE_READ_BYTES: usize = 1 << 20;
 
 /// How many reads of old segments run at once. More would delay the syncs of the live tail.
 const MAX_CONCURRENT_READS: usize = 2;
+
+/// A thread spins this long for the replica before it sleeps. A step takes about 10 us, and a
+/// wake-up three times as long.
+const MAX_SPIN_DURATION: Duration = Duration::from_micros(50);
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -279,6 +283,16 @@ impl LogHandle {
     }
 
     fn lock_driver(&self) -> MutexGuard<'_, Driver> {
+        let mut spin_start = None;
+        loop {
+            if let Ok(driver) = self.0.driver.try_lock() {
+                return driver;
+            }
+            if spin_start.get_or_insert_with(Instant::now).elapsed() > MAX_SPIN_DURATION {
+                break;
+            }
+            (0..8).for_each(|_| std::hint::spin_loop());
+        }
         // A replica that broke an invariant must not keep answering on other threads.
         self.0.driver.lock().unwrap_or_else(|_| std::process::abort())
     }

@@ -1,7 +1,8 @@
 //! Runs one [`surgepage_log::Replica`] on real sockets, files and time.
 //!
 //! The replica sits behind one mutex. Whichever thread has an input steps it and queues its
-//! output, so no input waits for a thread switch. One thread writes and syncs the segments.
+//! output, so no input waits for a thread switch. One thread writes and syncs the segments, and
+//! one carries the traffic between replicas, which so never queues behind that of clients.
 
 mod archive;
 mod archive_link;
@@ -57,6 +58,10 @@ pub use witness::get_witness_path;
 const BASE_NETWORK_THREADS: usize = 2;
 
 const WORKERS_PER_EXTRA_THREAD: usize = 2500;
+
+/// A busy network thread polls its sockets after this many tasks. Tokio's default of 61 appends
+/// takes longer than a commit.
+const TASKS_PER_SOCKET_POLL: u32 = 8;
 
 /// Only copies of a large batch reach this size. The heap does not retain them.
 const LARGE_BLOCK_BYTES: i32 = 8 << 20;
@@ -116,6 +121,7 @@ pub fn run_accepting_loss(
         .min(std::thread::available_parallelism()?.get());
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
+        .event_interval(TASKS_PER_SOCKET_POLL)
         .thread_name("log-network")
         .enable_all()
         .build()?;
@@ -159,7 +165,7 @@ async fn serve_replica(
     witness::start_witness(&handle)?;
     let writer_failure = writer::spawn_writer(handle.clone(), segment_writer, write_receiver)?;
     damage.into_iter().for_each(|damage| startup::report_damage(&handle, damage));
-    peer::spawn_peer_links(&handle);
+    let peer_runtime = peer::spawn_peer_thread(&handle)?;
     tokio::spawn(timers::run_timers(handle.clone()));
     tokio::spawn(gate_record::store_records(handle.clone()));
     tokio::spawn(warnings::sample_warnings(handle.clone()));
@@ -167,7 +173,7 @@ async fn serve_replica(
     tokio::spawn(repair::run_scrub(handle.clone()));
     spawn_background_thread(handle.clone())?;
     let subscriptions = subscription::Subscriptions::spawn(handle.clone())?;
-    tokio::spawn(connection::accept_connections(listener, subscriptions));
+    tokio::spawn(connection::accept_connections(listener, subscriptions, peer_runtime));
 
     tokio::select! {
         Ok(error) = writer_failure => return Err(LogServerError::Write(error)),

@@ -14,6 +14,7 @@ use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::frame::Frame;
 use surgepage_protocol::{NodeId, ProtocolVersion, ReplicaId};
 use surgepage_transport::{Connection, TransportError};
+use tokio::runtime;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::LogHandle;
@@ -32,10 +33,17 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const MAX_NAMED_NODES: usize = 10;
 
-pub(crate) fn spawn_peer_links(handle: &LogHandle) {
+/// Starts the thread of the outgoing connections, and returns its runtime for the incoming ones
+/// (journal/design/log/commit-tail.md).
+pub(crate) fn spawn_peer_thread(handle: &LogHandle) -> std::io::Result<runtime::Handle> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     for &peer in &handle.0.peer_ids {
-        tokio::spawn(maintain_link(handle.clone(), peer));
+        runtime.spawn(maintain_link(handle.clone(), peer));
     }
+    let runtime_handle = runtime.handle().clone();
+    let run_tasks = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("log-peers".into()).spawn(run_tasks)?;
+    Ok(runtime_handle)
 }
 
 impl LogHandle {

@@ -142,6 +142,11 @@ impl IncomingConnection {
         self.slot.rights.map_or(claims_to_be_node, |rights| rights.role == Role::Node)
     }
 
+    /// Returns whether the peer is a node that states that it is a log replica. It grants no right.
+    pub fn is_from_log_replica(&self) -> bool {
+        self.is_from_node() && self.peer_kind == PeerKind::LogReplicas
+    }
+
     /// Answers the handshake with `error`, and returns it.
     pub fn refuse_handshake(self, error: ServiceError) -> TransportError {
         send_refusal(self.stream, error)
