@@ -61,6 +61,18 @@ impl PeerChain {
         }
         Ok(time)
     }
+
+    /// Returns the expiry of a lone certificate. The verifier states it before it checks a signature.
+    fn peek_expiry(&self, settings: &TlsSettings) -> Option<UnixTime> {
+        let [_] = self.certificates[..] else { return None };
+        let time = UnixTime::since_unix_epoch(Duration::MAX);
+        match settings.verify_peer(&self.certificates, self.server_name.as_ref(), time) {
+            Err(Error::InvalidCertificate(CertificateError::ExpiredContext {
+                not_after, ..
+            })) => Some(not_after),
+            _ => None,
+        }
+    }
 }
 
 /// The chains of the open connections of one acceptor or connector.
@@ -107,11 +119,14 @@ impl TrustTable {
             return trust;
         }
         let deadline_millis = self.convert_to_millis(snapshot.read_time + MAX_VERDICT_AGE).into();
+        // Without it, each new client would verify every node again in its first second.
+        let verdict = (chain.peek_expiry(&snapshot.settings))
+            .map(|expiry| Verdict { settings: snapshot.settings.clone(), expiry: Ok(expiry) });
         let trust = Arc::new(ChainTrust {
             chain,
             table: self.clone(),
             deadline_millis,
-            verdict: Mutex::default(),
+            verdict: Mutex::new(verdict),
         });
         *entry = Arc::downgrade(&trust);
         trust

@@ -48,9 +48,9 @@ impl Fixture {
 }
 
 #[test]
-fn chain_is_verified_once_for_each_version_of_the_files() {
+fn chain_is_verified_once_for_each_version_of_the_files_after_the_handshake() {
     let fixture = Fixture::new();
-    for expected_count in 1..=2 {
+    for expected_count in 0..=2 {
         for _ in 0..3 {
             fixture.table.renew_verdicts();
             assert_eq!(fixture.count_trusted_connections(), 100);
@@ -63,6 +63,7 @@ fn chain_is_verified_once_for_each_version_of_the_files() {
 #[test]
 fn due_renewal_runs_on_another_thread() {
     let fixture = Fixture::new();
+    fixture.authority.add_authority().unwrap();
     // The deadline cannot pass on a slow machine.
     fixture.connections[0].deadline_millis.store(u64::MAX, Relaxed);
     fixture.table.next_renewal_millis.store(0, Relaxed);
