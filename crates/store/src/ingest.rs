@@ -86,10 +86,12 @@ impl Ingest {
                 }
                 (position, Change::Truncation(truncation)) => {
                     self.truncations.push_back((position, truncation));
-                    if truncation.block_count == 0 && changed_position < position {
-                        pages.drop_files(position, truncation);
+                    if changed_position < position {
+                        pages.start_truncation(position, truncation);
                     } else {
                         pages.truncate_files(position, truncation);
+                    }
+                    if truncation.block_count > 0 {
                         changed_position = position;
                     }
                 }

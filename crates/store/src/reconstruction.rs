@@ -293,10 +293,16 @@ impl Reconstruction {
         Ok(checksum)
     }
 
-    /// Applies records for one step. Returns their count and their cost.
-    pub fn apply_records(&mut self, pages: &mut Pages, page_id: PageId) -> (u64, u64) {
+    /// Applies records for one step, or until one is at or past `end`. Returns their count and their cost.
+    pub fn apply_records(
+        &mut self,
+        pages: &mut Pages,
+        page_id: PageId,
+        end: Position,
+    ) -> (u64, u64) {
         let (mut record_count, mut cost_nanos) = (0, 0);
         while cost_nanos < MAX_COST_NANOS_PER_STEP
+            && self.position < end
             && let Some(record_nanos) = self.apply_record(pages, page_id)
         {
             record_count += 1;

@@ -76,6 +76,7 @@ impl RecoveryExpiry {
                     update @ (Update::StartTruncation { .. }
                     | Update::FinishTruncation { .. }
                     | Update::StartRangeDrop(_)
+                    | Update::StartRangeTruncation(..)
                     | Update::FinishRangeDrop(_)),
                 ) => {
                     catalog.apply_update(update);

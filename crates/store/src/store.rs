@@ -250,7 +250,7 @@ impl Store {
     ) -> Result<u64, ReadError> {
         readability::check_position(&self.pages, position)?;
         shards.into_iter().try_for_each(|shard| self.check_readable(shard, position))?;
-        match self.pages.catalog.get_file_size(file, position) {
+        match self.pages.get_file_size(file, position) {
             transfer::UNKNOWN_FILE_SIZE => Err(ReadError::Damaged),
             block_count => Ok(block_count),
         }

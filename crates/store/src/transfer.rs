@@ -36,7 +36,7 @@ pub(crate) fn skip_to_position(pages: &mut Pages, position: Position) {
         let (first, last) = (Position(0), Position::MAX);
         pages.update_catalog(Update::RemoveFileSizes { file: file.0, first, last });
     }
-    while let Some(&range_drop) = pages.catalog.truncations.range_drops.first() {
+    while let Some(&range_drop) = pages.catalog.truncations.range_drops.keys().next() {
         pages.update_catalog(Update::FinishRangeDrop(range_drop));
     }
     pages.received = pages.received.max(position);

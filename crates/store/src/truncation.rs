@@ -29,16 +29,25 @@ impl Pages {
         }
     }
 
-    /// Like [`Self::truncate_files`], in bounded time. `truncation` must keep no block, and so must
-    /// every earlier change at `position`.
-    pub fn drop_files(&mut self, position: Position, truncation: Truncation) {
+    /// Like [`Self::truncate_files`], in bounded time. Every earlier change at `position` must be a
+    /// truncation that keeps no block.
+    pub fn start_truncation(&mut self, position: Position, truncation: Truncation) {
         if let Some(remainder) = self.truncate_first_files(position, truncation) {
             let (first_file, last_file) = (remainder.first_file.0, remainder.last_file.0);
-            self.update_catalog(Update::StartRangeDrop(RangeDrop {
-                position,
-                first_file,
-                last_file,
-            }));
+            let range_drop = RangeDrop { position, first_file, last_file };
+            self.update_catalog(Update::StartRangeTruncation(range_drop, truncation.block_count));
+        }
+    }
+
+    /// Returns 1 + the highest block of `file` that is present at `position`, or 0.
+    pub fn get_file_size(&self, file: FileId, position: Position) -> u64 {
+        let size = self.catalog.file_sizes.get_size(file, position);
+        let drops = self.catalog.list_unapplied_drops(file).take_while(|drop| drop.0 <= position);
+        match drops.map(|(_, block_count)| block_count).min() {
+            Some(block_count) if u64::from(block_count) < size => {
+                self.find_size_below(file, block_count)
+            }
+            _ => size,
         }
     }
 
@@ -74,8 +83,8 @@ impl Pages {
     }
 
     fn apply_range_drops(&mut self, file: FileId) {
-        if let Some(position) = self.catalog.find_unapplied_drop(file) {
-            self.truncate_file(file, position, 0);
+        for (position, block_count) in Vec::from_iter(self.catalog.list_unapplied_drops(file)) {
+            self.truncate_file(file, position, block_count);
         }
     }
 
@@ -96,15 +105,15 @@ impl Pages {
     }
 
     /// Returns 1 + the file's highest present block before `end_block`, or 0.
-    fn find_size_below(&mut self, file: FileId, mut end_block: u32) -> u64 {
+    fn find_size_below(&self, file: FileId, mut end_block: u32) -> u64 {
         while let Some(first_page) = self
             .directory
             .find_stripe_before(file, self.absent_ranges.skip_backwards(file, end_block))
         {
             let first_ordinal = self.directory.find_page(first_page).expect("the stripe is in use");
             for offset in (0..STRIPE_PAGES.min(end_block - first_page.block)).rev() {
-                self.apply_truncations(first_ordinal + offset);
-                if self.catalog.table.is_present(first_ordinal + offset) {
+                let ordinal = first_ordinal + offset;
+                if self.catalog.table.is_present(ordinal) && self.find_removal(ordinal).is_none() {
                     return u64::from(first_page.block + offset) + 1;
                 }
             }
@@ -113,12 +122,16 @@ impl Pages {
         0
     }
 
+    /// Returns the position of the unfinished truncation that removes the page's newest state.
+    fn find_removal(&self, ordinal: Ordinal) -> Option<Position> {
+        let Catalog { table, truncations, .. } = &self.catalog;
+        truncations.find_removal(table.get_page_id(ordinal), table.get_newest(ordinal))
+    }
+
     fn remove_page_if_truncated(&mut self, ordinal: Ordinal) {
         self.apply_range_drops(self.catalog.table.get_page_id(ordinal).file);
-        let Catalog { table, truncations, .. } = &self.catalog;
-        let newest = table.get_active(ordinal).map_or(Position(0), |page| page.newest);
-        if table.is_present(ordinal)
-            && let Some(position) = truncations.find_removal(table.get_page_id(ordinal), newest)
+        if self.catalog.table.is_present(ordinal)
+            && let Some(position) = self.find_removal(ordinal)
         {
             self.supersede_page(ordinal, Version { position, content: Content::ABSENT });
             self.remove_from_cache(ordinal);

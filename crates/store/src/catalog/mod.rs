@@ -152,22 +152,20 @@ impl Catalog {
         self.shard_states.get(shard.0 as usize).copied().unwrap_or(ShardState::Absent)
     }
 
-    /// Returns the position of the range drop that empties `file`, if its sizes do not show it yet.
-    pub fn find_unapplied_drop(&self, file: FileId) -> Option<Position> {
+    /// Returns the range drops of `file` that its sizes do not show yet, oldest first, each as its
+    /// position and the blocks that it keeps.
+    pub fn list_unapplied_drops(&self, file: FileId) -> impl Iterator<Item = (Position, u32)> {
         let range_drops = &self.truncations.range_drops;
-        range_drops.first()?;
-        let position = self.file_sizes.find_nonempty_since(file)? + 1;
-        range_drops
-            .range(RangeDrop { position, first_file: 0, last_file: 0 }..)
-            .find(|range_drop| (range_drop.first_file..=range_drop.last_file).contains(&file.0))
-            .map(|range_drop| range_drop.position)
-    }
-
-    pub fn get_file_size(&self, file: FileId, position: Position) -> u64 {
-        match self.find_unapplied_drop(file) {
-            Some(drop_position) if drop_position <= position => 0,
-            _ => self.file_sizes.get_size(file, position),
-        }
+        let position = (!range_drops.is_empty()).then(|| self.file_sizes.find_nonempty_since(file));
+        (position.flatten().into_iter())
+            .flat_map(|position| {
+                range_drops
+                    .range(RangeDrop { position: position + 1, first_file: 0, last_file: 0 }..)
+            })
+            .filter(move |(range_drop, _)| {
+                (range_drop.first_file..=range_drop.last_file).contains(&file.0)
+            })
+            .map(|(range_drop, block_count)| (range_drop.position, *block_count))
     }
 
     #[inline]
@@ -317,8 +315,9 @@ impl Catalog {
             Update::FinishTruncation { file, position } => {
                 self.truncations.remove_truncation(FileId(file), position)
             }
-            Update::StartRangeDrop(range_drop) => {
-                _ = self.truncations.range_drops.insert(range_drop)
+            Update::StartRangeDrop(range_drop) => self.truncations.insert_range_drop(range_drop, 0),
+            Update::StartRangeTruncation(range_drop, block_count) => {
+                self.truncations.insert_range_drop(range_drop, block_count)
             }
             Update::FinishRangeDrop(range_drop) => {
                 _ = self.truncations.range_drops.remove(&range_drop)

@@ -218,6 +218,14 @@ impl PageTable {
         }
     }
 
+    /// Returns the position of the page's newest record or version, or 0 if the page is settled.
+    pub fn get_newest(&self, ordinal: Ordinal) -> Position {
+        (self.get_active(ordinal).map(|page| page.newest))
+            .or_else(|| Some(self.packed_pages.get_record(ordinal)?.position))
+            .or_else(|| Some(self.packed_pages.get_run(ordinal)?.run.end))
+            .unwrap_or_default()
+    }
+
     /// Must follow the packing of a settled page. Returns whether the page was absent.
     #[inline]
     pub(super) fn mark_as_packed(&mut self, ordinal: Ordinal) -> bool {

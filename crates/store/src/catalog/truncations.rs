@@ -16,7 +16,7 @@ const BUCKET_SPANS: [u64; 2] = [1 << 17, 1 << 11];
 
 type BlockCounts = BTreeMap<(FileId, Position), u32>;
 
-/// A drop of every file in a range, which becomes a truncation of each.
+/// A truncation or a drop of every file in a range, which becomes a truncation of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RangeDrop {
     pub position: Position,
@@ -31,8 +31,8 @@ pub(crate) struct UnfinishedTruncations {
     /// A lower bound on the block counts in each bucket of `by_file`, by the bucket's start.
     bucket_levels: [BlockCounts; BUCKET_SPANS.len()],
     by_position: BTreeSet<(Position, FileId)>,
-    /// The drops that have not reached all their files, oldest first.
-    pub range_drops: BTreeSet<RangeDrop>,
+    /// The drops that have not reached all their files, oldest first, and the blocks that each keeps.
+    pub range_drops: BTreeMap<RangeDrop, u32>,
 }
 
 impl UnfinishedTruncations {
@@ -58,6 +58,11 @@ impl UnfinishedTruncations {
         self.by_position.insert((position, file));
     }
 
+    pub fn insert_range_drop(&mut self, range_drop: RangeDrop, block_count: u32) {
+        let kept_count = self.range_drops.entry(range_drop).or_insert(block_count);
+        *kept_count = block_count.min(*kept_count);
+    }
+
     pub fn remove_truncation(&mut self, file: FileId, position: Position) {
         self.by_file.remove(&(file, position));
         self.by_position.remove(&(position, file));
@@ -80,7 +85,7 @@ impl UnfinishedTruncations {
     /// Returns the position of the oldest truncation or range drop.
     #[inline]
     pub fn get_oldest_position(&self) -> Option<Position> {
-        let drop_position = self.range_drops.first().map(|range_drop| range_drop.position);
+        let drop_position = self.range_drops.keys().next().map(|range_drop| range_drop.position);
         self.by_position.first().map(|key| key.0).into_iter().chain(drop_position).min()
     }
 

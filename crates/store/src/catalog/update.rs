@@ -42,10 +42,13 @@ pub(crate) enum Update {
     },
     /// Records journal compaction's progress, and changes nothing.
     MarkSweep(SweepPoint),
+    /// Format versions 2 and 3 wrote this for a [`Self::StartRangeTruncation`] that keeps no block.
     StartRangeDrop(RangeDrop),
     FinishRangeDrop(RangeDrop),
     /// Journals a long history in parts, ahead of its stripe's snapshot. Only recovery applies it.
     StageHistory(Ordinal, HistoryPart),
+    /// A range drop, and the blocks that it keeps in each file.
+    StartRangeTruncation(RangeDrop, u32),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

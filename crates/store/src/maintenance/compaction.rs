@@ -167,8 +167,8 @@ fn copy_truncations(pages: &mut Pages, mut file: FileId, mut position: Position)
     for _ in 0..TRUNCATIONS_PER_STEP {
         let Some((key, block_count)) = pages.catalog.truncations.find_truncation(file, position)
         else {
-            for range_drop in pages.catalog.truncations.range_drops.clone() {
-                pages.update_catalog(Update::StartRangeDrop(range_drop));
+            for (range_drop, block_count) in pages.catalog.truncations.range_drops.clone() {
+                pages.update_catalog(Update::StartRangeTruncation(range_drop, block_count));
             }
             return SweepItem::FileSize { file: 0, position: Position(0) };
         };

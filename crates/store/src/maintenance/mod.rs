@@ -69,7 +69,9 @@ impl Maintenance {
     /// Starts the truncations of some files of the oldest range drop, once all up to its position are
     /// finished.
     fn continue_range_drop(&mut self, pages: &mut Pages) -> bool {
-        let Some(&range_drop) = pages.catalog.truncations.range_drops.first() else { return false };
+        let Some(&range_drop) = pages.catalog.truncations.range_drops.keys().next() else {
+            return false;
+        };
         if pages
             .catalog
             .truncations

@@ -1,6 +1,7 @@
 //! Reading a page at a position.
 
 mod interval;
+mod long_history;
 mod request;
 
 use std::collections::VecDeque;
@@ -25,7 +26,7 @@ use crate::reconstruction::{
     LoadFailure, LoadedData, MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction,
 };
 use crate::replay::Replay;
-use crate::storage::{IoPriority, Load, LoadOwner, ReadId, StoreFile};
+use crate::storage::{IoPriority, Load, LoadOwner, POOLED_RECORD_BYTES, ReadId, StoreFile};
 
 /// While running reads hold more records than this, a read of a page with records waits.
 const MAX_RECORD_BYTES: usize = 2 << 20;
@@ -199,7 +200,7 @@ impl Reads {
     ) {
         let (read, state) = &mut self.running_reads[read_id];
         if state.load_failure.is_none() && read.request.kind != ReadKind::History {
-            pages.counters.read_cost_nanos += state.apply_records(pages, read.request.page_id).1;
+            apply_records(pages, read.request.page_id, state);
             if !state.get_unapplied_records().is_empty() {
                 return self.runnable_ids.push_back(read_id);
             }
@@ -220,6 +221,20 @@ impl Reads {
             state = Reconstruction::from_marker(Content::DAMAGED, state.target);
         }
         send_reply(pages, read, state, reply);
+    }
+}
+
+/// Does one step of a read's redo.
+#[inline]
+fn apply_records(pages: &mut Pages, page_id: PageId, state: &mut Reconstruction) {
+    let has_many_records = state.get_record_bytes() > POOLED_RECORD_BYTES;
+    let missing_version = has_many_records
+        .then(|| long_history::find_missing_version(pages, page_id, state.position))
+        .flatten();
+    let end = missing_version.map_or(Position::MAX, |(_, position)| position);
+    pages.counters.read_cost_nanos += state.apply_records(pages, page_id, end).1;
+    if let Some((ordinal, _)) = missing_version.filter(|_| state.position == end) {
+        long_history::add_version(pages, ordinal, state);
     }
 }
 

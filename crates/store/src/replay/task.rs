@@ -129,7 +129,7 @@ impl ReplayTask {
             self.is_suspended = true;
             return false;
         }
-        let (record_count, cost_nanos) = self.state.apply_records(pages, page_id);
+        let (record_count, cost_nanos) = self.state.apply_records(pages, page_id, Position::MAX);
         pages.counters.records_replayed += record_count;
         pages.counters.replayed_cost_nanos += cost_nanos;
         let is_complete = self.state.get_unapplied_records().is_empty();

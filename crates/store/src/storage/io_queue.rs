@@ -20,7 +20,7 @@ pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
 const MAX_POOLED_BYTES: usize = 2 << 20;
 
 /// The records of most reconstructions fit in a list of this size, which is reused.
-const POOLED_RECORD_BYTES: usize = 2048;
+pub(crate) const POOLED_RECORD_BYTES: usize = 2048;
 const MAX_POOLED_RECORD_LISTS: usize = 64;
 
 const SIZE_CLASS_COUNT: usize = (TRANSFER_BYTES / BLOCK_BYTES).ilog2() as usize + 1;

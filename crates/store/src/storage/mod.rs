@@ -24,7 +24,8 @@ pub use io::{
 };
 pub(crate) use io::{IoPurpose, TRANSFER_BYTES};
 pub(crate) use io_queue::{
-    IoQueue, Load, LoadOwner, MAX_GAP_BYTES, MAX_UNFINISHED_WRITE_BYTES, ReadId,
+    IoQueue, Load, LoadOwner, MAX_GAP_BYTES, MAX_UNFINISHED_WRITE_BYTES, POOLED_RECORD_BYTES,
+    ReadId,
 };
 pub(crate) use journal::{
     Entry, Journal, JournalCursor, compute_salted_checksum, decode_stripe, read_journal,

@@ -231,7 +231,6 @@ fn runs_outlast_the_horizon_by_at_most_one_history() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each read replays the whole truncated chain")]
 fn old_positions_of_a_chain_that_was_truncated_before_its_replay_stay_cheap() {
     const RECORD_COUNT: u64 = 50_000;
     let (mut harness, page_id) = (Harness::new(1, 64 << 20), PageId::new(1, 0));
@@ -245,5 +244,16 @@ fn old_positions_of_a_chain_that_was_truncated_before_its_replay_stay_cheap() {
     assert_eq!(harness.read_page(page_id, Position(position.0 / 2)), Ok(()));
     let cost_nanos = harness.store.get_counters().read_cost_nanos - earlier_nanos;
     // The bound is twice the chain limit of 250 us.
-    assert!(cost_nanos <= 500_000, "known issue: each read replays the whole truncated chain");
+    assert!(cost_nanos <= 500_000, "the read has cost {cost_nanos} ns");
+    harness.commit();
+    harness.restart(true);
+    for _ in 0..50 {
+        let (position, earlier_nanos) = (
+            Position(harness.random.u64(..position.0)),
+            harness.store.get_counters().read_cost_nanos,
+        );
+        assert_eq!(harness.read_page(page_id, position), Ok(()));
+        let cost_nanos = harness.store.get_counters().read_cost_nanos - earlier_nanos;
+        assert!(cost_nanos <= 500_000, "the read at {position} has cost {cost_nanos} ns");
+    }
 }

@@ -65,7 +65,6 @@ fn a_drop_of_many_files_journals_little_in_each_step() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one step truncates every file of the range")]
 fn a_truncation_of_many_files_that_keeps_blocks_journals_little_in_each_step() {
     let mut harness = Harness::new(2, 64 << 20);
     (0..10_000).for_each(|index| harness.append_insert(PageId::new(index / 2, index as u32 % 2)));
@@ -75,7 +74,7 @@ fn a_truncation_of_many_files_that_keeps_blocks_journals_little_in_each_step() {
     harness.ingest_frame(usize::MAX);
     let step_bytes = get_journal_end(&harness) - journal_end;
     assert_eq!(harness.store.get_file_size(last_file, harness.log.end, list_all_shards()), Ok(1));
-    assert!(step_bytes < 32 << 10, "known issue: one step truncates every file of the range");
+    assert!(step_bytes < 32 << 10, "one step has journaled {step_bytes} bytes");
 }
 
 #[test]
@@ -105,12 +104,18 @@ fn an_unfinished_range_drop_survives_the_compaction_of_its_journal_entry() {
 #[test]
 fn overlapping_unfinished_range_drops_match_the_model() {
     const FILE_COUNT: u128 = 300;
-    for seed in 0..8 {
+    // From seed 8 on, most of the range truncations keep blocks.
+    for seed in 0..16 {
         let mut harness = Harness::new(seed, 2 << 20);
         for _ in 0..4000 {
             let random = &mut harness.random;
             let page_id = PageId::new(random.u128(..FILE_COUNT), random.u32(..3) * 20);
             match random.u32(..200) {
+                0..3 if seed >= 8 => harness.log.append_truncation(Truncation {
+                    first_file: FileId(page_id.file.0 / 2),
+                    last_file: FileId(page_id.file.0 + 100),
+                    block_count: page_id.block + random.u32(..2),
+                }),
                 0..3 => append_range_drop(&mut harness, page_id.file.0 / 2, page_id.file.0 + 100),
                 3..10 => harness.log.append_record(page_id, Operation::Truncate),
                 10..13 => harness.horizon = harness.log.end,
@@ -118,7 +123,7 @@ fn overlapping_unfinished_range_drops_match_the_model() {
                     harness.commit();
                     harness.restart(true);
                 }
-                14..30 => (0..seed * 3).for_each(|_| _ = harness.store.run_maintenance_step()),
+                14..30 => (0..seed % 8 * 3).for_each(|_| _ = harness.store.run_maintenance_step()),
                 _ => harness.log.append_synthetic_record(page_id, 1000, 0),
             }
             harness.ingest_frame(usize::MAX);
