@@ -27,7 +27,7 @@ A read issues all its disk reads at once, so it waits for one round trip at most
 | Runs of pending records | 0 while the backlog fits in memory, 2 beyond it, and 8 after restarts | A page that would get another run is replayed instead. |
 | Runs of history | 8 | Replay keeps the previous version where a read would need more. |
 
-The exception is an old position in a long chain that was truncated before its replay.
+The exception is the first read of a long chain that was truncated before its replay. It applies the chain up to its position, and leaves versions on the way.
 
 ## Memory
 
@@ -57,7 +57,7 @@ Every offset and length is a multiple of 4,096 bytes.
 | `journal.2` | Recent records and index changes, and compaction's copy of the index. Only a restart reads it. | [`journal.rs`](../../../crates/store/src/storage/journal.rs) |
 | `manifest` | The last commit. Two alternating slots, each with two copies. | [`manifest.rs`](../../../crates/store/src/storage/manifest.rs) |
 
-The format version is 4, which adds compressed images. It checks images and runs with 32 bits of XXH3, and also accepts the CRC-32C of
+The format version is 4, which adds compressed images and unfinished range truncations that keep blocks. It checks images and runs with 32 bits of XXH3, and also accepts the CRC-32C of
 versions 1 and 2, so a store of version 2 or 3 opens unchanged. A store of version 1 is migrated when its server starts: images stay in
 place, and retained records are copied to runs, which needs free space of their size. It reads the
 old records once for each half of the memory limit that they fill, so drain the backlog and release
@@ -80,13 +80,13 @@ its version at the horizon, its later records, its latest version, and the versi
 the bounds on a read need. Any other version is freed once its successor is durable. Files reuse freed
 space, and give it back only when the disk is nearly full.
 
-A truncation, or the drop of a range of files or of a shard, takes effect at once. Its pages are removed
+A truncation of one file or of a range, or the drop of a shard, takes effect at once. Its pages are removed
 in steps, or earlier when they are used.
 
 ## Limits
 
 - A worker holds up to 2^32 pages and 16 TiB of images. It compresses no more once its image file has 4 TiB.
-- A truncation that keeps blocks in each file of a range takes time in proportion to those files.
+- A truncation of a range of files takes one step if it follows a page record, or a truncation that keeps blocks, at the same position.
 - Damage to the journal makes the store unreadable as a whole, and it is rebuilt. So does an outdated
   or foreign file, or damage to the newest run. Any other damage affects single pages.
 
