@@ -23,9 +23,6 @@ use crate::leader_routes::{LeaderRoutes, PROBE_TIMEOUT};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A writer changes its route after this many consecutive reports. A handover comes sooner.
-const REPORTS_PER_ROUTE: u32 = 4;
-
 /// Who waits for the leader. Only the waits that stop or throttle writes are reported.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Caller {
@@ -93,9 +90,14 @@ impl PartitionDetector {
                     sleep(REPORT_INTERVAL).await;
                 }
             };
+            let start_time = Instant::now();
             tokio::select! {
                 biased;
-                _ = channel.call(&GetShardMapVersion {}) => {}
+                reply = channel.call(&GetShardMapVersion {}) => {
+                    if reply.is_ok() && start_time.elapsed() < PROBE_TIMEOUT {
+                        self.routes[leader_index].record_prompt_reply();
+                    }
+                }
                 never = send_reports => return never,
             }
         }
@@ -134,7 +136,7 @@ impl PartitionDetector {
         }
         (*time, *count) =
             (Instant::now(), if elapsed < 3 * REPORT_INTERVAL { *count + 1 } else { 1 });
-        if *count == REPORTS_PER_ROUTE {
+        if *count >= self.routes[leader_index].get_max_report_count() {
             *count = 0;
             self.routes[leader_index].switch_route();
         }

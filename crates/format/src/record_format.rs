@@ -55,6 +55,12 @@ pub trait RecordFormat: Send + Sync {
         true
     }
 
+    /// Returns whether the records of one batch may cost half a second of redo for one page. If so,
+    /// the log leader splits every batch once more, to bound how long a read of that page waits.
+    fn has_costly_records(&self) -> bool {
+        true
+    }
+
     /// Describes a `payload` from [`Self::split_batch`]. It runs for every indexed record.
     fn describe_record(&self, payload: &[u8]) -> RecordTraits;
 
@@ -102,6 +108,12 @@ pub trait RecordSink {
 
     /// Takes a truncation, which goes to every shard.
     fn push_truncation(&mut self, position: Position, truncation: Truncation);
+
+    /// Returns whether the batch is refused whatever follows. A format in which one record can change
+    /// a range of pages must test this for each page, and then return.
+    fn is_closed(&self) -> bool {
+        false
+    }
 }
 
 /// Removes every page at or past `block_count` from a range of files. A drop has a count of 0.

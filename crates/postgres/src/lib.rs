@@ -79,6 +79,10 @@ impl RecordFormat for PostgresFormat {
         false
     }
 
+    fn has_costly_records(&self) -> bool {
+        false
+    }
+
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {
         payload::describe_payload(payload)
     }

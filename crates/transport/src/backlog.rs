@@ -12,6 +12,10 @@ use tokio::time::Instant;
 /// A connection whose peer has read nothing for this long gives way to output that waits for room.
 const STALL_TIME: Duration = Duration::from_millis(500);
 
+/// One slow connection at a time is exempt from that, while its peer reads anything in this time.
+/// Slow connections would otherwise displace each other, and exempting all would stop the fast ones.
+const SLOW_STALL_TIME: Duration = Duration::from_secs(2);
+
 /// The start of a wait, and a sequence number.
 type WaitId = (Instant, u64);
 
@@ -21,9 +25,18 @@ pub struct BacklogLimit {
     table: Mutex<BacklogTable>,
 }
 
+struct Backlog {
+    byte_count: usize,
+    abort_signal: Weak<Notify>,
+    /// When the peer last read a part of the blocked output.
+    read_time: Option<Instant>,
+}
+
 #[derive(Default)]
 struct BacklogTable {
-    backlogs: BTreeMap<WaitId, (usize, Weak<Notify>)>,
+    backlogs: BTreeMap<WaitId, Backlog>,
+    /// The abort signal of the connection that has [`SLOW_STALL_TIME`], until its backlog ends.
+    exempt_connection: Option<Weak<Notify>>,
     total_bytes: usize,
     wait_count: u64,
     closed_count: u64,
@@ -31,19 +44,35 @@ struct BacklogTable {
 
 impl BacklogTable {
     fn remove_backlog(&mut self, wait_number: Option<WaitId>) {
-        if let Some((byte_count, _)) = wait_number.and_then(|number| self.backlogs.remove(&number))
-        {
-            self.total_bytes -= byte_count;
+        if let Some(backlog) = wait_number.and_then(|number| self.backlogs.remove(&number)) {
+            self.total_bytes -= backlog.byte_count;
         }
+    }
+
+    fn end_exemption(&mut self, abort_signal: &Weak<Notify>) {
+        self.exempt_connection.take_if(|signal| signal.ptr_eq(abort_signal));
+    }
+
+    /// Returns the oldest wait of at least `min_wait`, other than that of the exempt connection.
+    fn find_stalled_wait(&mut self, min_wait: Duration) -> Option<WaitId> {
+        let mut waits = self.backlogs.iter().take_while(|(id, _)| id.0.elapsed() >= min_wait);
+        let (id, _) = waits.find(|(_, backlog)| {
+            let is_reading = backlog.read_time.is_some_and(|time| time.elapsed() < SLOW_STALL_TIME);
+            !(is_reading
+                && !min_wait.is_zero()
+                && (self.exempt_connection.get_or_insert_with(|| backlog.abort_signal.clone()))
+                    .ptr_eq(&backlog.abort_signal))
+        })?;
+        Some(*id)
     }
 
     /// Closes the connections that have waited for `min_wait`, oldest first, down to `max_bytes`.
     fn close_stalled_connections(&mut self, max_bytes: usize, min_wait: Duration) {
         while self.total_bytes > max_bytes
-            && let Some(entry) = self.backlogs.first_entry()
-            && entry.key().0.elapsed() >= min_wait
+            && let Some(id) = self.find_stalled_wait(min_wait)
+            && let Some(Backlog { byte_count, abort_signal, .. }) = self.backlogs.remove(&id)
         {
-            let (byte_count, abort_signal) = entry.remove();
+            self.end_exemption(&abort_signal);
             self.total_bytes -= byte_count;
             self.closed_count += 1;
             if self.closed_count.is_power_of_two() {
@@ -88,6 +117,7 @@ pub(crate) struct BacklogShare {
     limit: Arc<BacklogLimit>,
     abort_signal: Weak<Notify>,
     wait_number: Option<WaitId>,
+    read_time: Option<Instant>,
     /// The received bytes that wait to be parsed.
     pub input_bytes: usize,
     /// The memory of parsed requests. It counts only while their replies cannot be sent.
@@ -96,12 +126,24 @@ pub(crate) struct BacklogShare {
 
 impl BacklogShare {
     pub fn new(limit: Arc<BacklogLimit>, abort_signal: Weak<Notify>) -> Self {
-        Self { limit, abort_signal, wait_number: None, input_bytes: 0, request_bytes: 0 }
+        Self {
+            limit,
+            abort_signal,
+            wait_number: None,
+            read_time: None,
+            input_bytes: 0,
+            request_bytes: 0,
+        }
     }
 
     /// Records that the peer has read the blocked output, which ends the current wait.
     pub fn record_progress(&mut self) {
         self.limit.lock_table().remove_backlog(self.wait_number.take());
+    }
+
+    /// Records that the peer has read too little of it to end the wait.
+    pub fn record_slow_progress(&mut self) {
+        self.read_time = Some(Instant::now());
     }
 
     /// Enforces the limit after a change. `blocked_bytes` is the output, if the socket is full.
@@ -112,13 +154,14 @@ impl BacklogShare {
         let byte_count =
             self.input_bytes + blocked_bytes.map_or(0, |bytes| bytes + self.request_bytes);
         if byte_count == 0 {
-            return;
+            return table.end_exemption(&self.abort_signal);
         }
         table.wait_count += 1;
         let number = *self
             .wait_number
             .insert(old_number.unwrap_or_else(|| (Instant::now(), table.wait_count)));
-        table.backlogs.insert(number, (byte_count, self.abort_signal.clone()));
+        let (abort_signal, read_time) = (self.abort_signal.clone(), self.read_time);
+        table.backlogs.insert(number, Backlog { byte_count, abort_signal, read_time });
         table.total_bytes += byte_count;
         table.close_stalled_connections(self.limit.max_bytes, Duration::ZERO);
     }
@@ -126,7 +169,9 @@ impl BacklogShare {
 
 impl Drop for BacklogShare {
     fn drop(&mut self) {
-        self.limit.lock_table().remove_backlog(self.wait_number);
+        let table = &mut *self.limit.lock_table();
+        table.remove_backlog(self.wait_number);
+        table.end_exemption(&self.abort_signal);
     }
 }
 
@@ -171,7 +216,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a slow reader is reset")]
     async fn slow_reader_keeps_its_room() {
         let (limit, _connection, mut peer) = block_connection(false).await;
         for _ in 0..20 {
@@ -179,7 +223,7 @@ mod tests {
             let read = spawn_blocking(move || peer.read_exact(&mut [0; 64 << 10]).map(|()| peer));
             peer = read.await.unwrap().unwrap();
             sleep(Duration::from_millis(300)).await;
-            assert_eq!(limit.make_room(OUTPUT_BYTES), 0, "known issue: a slow reader is reset");
+            assert_eq!(limit.make_room(OUTPUT_BYTES), 0, "a slow reader is reset");
         }
     }
 

@@ -26,6 +26,9 @@ const SLOW_WINDOW_BYTES: usize = 64 << 10;
 /// A peer that has read this much of a blocked batch is not stalled.
 const PROGRESS_BYTES: usize = 256 << 10;
 
+/// One that has read this much is only slow.
+const SLOW_PROGRESS_BYTES: usize = 64 << 10;
+
 pub(crate) struct SendQueue {
     pub peer_kind: PeerKind,
     state: Mutex<QueueState>,
@@ -257,9 +260,16 @@ impl SendQueue {
             match write_half.try_write_all(batch) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.lock_state().set_blocked(true);
-                    while batch.remaining() > PROGRESS_BYTES {
-                        write_half.write_all(&mut (&mut *batch).take(PROGRESS_BYTES)).await?;
-                        self.update_share(BacklogShare::record_progress);
+                    let mut written_bytes = 0;
+                    while batch.remaining() > SLOW_PROGRESS_BYTES {
+                        write_half.write_all(&mut (&mut *batch).take(SLOW_PROGRESS_BYTES)).await?;
+                        written_bytes += SLOW_PROGRESS_BYTES;
+                        self.update_share(|share| {
+                            share.record_slow_progress();
+                            if written_bytes % PROGRESS_BYTES == 0 {
+                                share.record_progress();
+                            }
+                        });
                     }
                     write_half.write_all(batch).await?;
                 }

@@ -110,6 +110,10 @@ impl RecordFormat for NativeFormat {
         false
     }
 
+    fn has_costly_records(&self) -> bool {
+        self.allows_compute
+    }
+
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {
         let operation = Operation::decode(payload);
         RecordTraits {

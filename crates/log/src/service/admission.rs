@@ -3,6 +3,8 @@
 //! A writer's appends stay in order through the queues, and each is checked again when it is
 //! admitted, so only a writer's next sequence number ever enters the log.
 
+mod batch_cost;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::{ProtocolVersion, ServiceError, WriterId};
 
+use self::batch_cost::{CostlyPages, RedoLimiter, split_within_limit};
 use super::conflicts::{ConflictChecker, ProposedLog};
 use super::oversized_batches::{INDEX_SHORTAGE_TIMEOUT, OversizedBatches};
 use super::proposer::Proposer;
@@ -43,6 +46,7 @@ pub(super) struct AppendAdmission {
     pub shares: WriterShares,
     pub oversized_batches: OversizedBatches,
     pub conflicts: ConflictChecker,
+    redo_limiter: RedoLimiter,
     /// The appends that are queued in `limiter`.
     delayed_appends: BTreeSet<(WriterId, RequestToken)>,
     /// The appends that wait for room in the replication window.
@@ -68,6 +72,7 @@ impl AppendAdmission {
             limiter,
             shares,
             oversized_batches: OversizedBatches::default(),
+            redo_limiter: RedoLimiter::default(),
             delayed_appends: BTreeSet::new(),
             backlog: VecDeque::new(),
             backlog_bytes: 0,
@@ -272,7 +277,7 @@ impl AppendAdmission {
         // An invalid batch never enters the log.
         let is_measured = (self.format.has_compact_records()
             || self.limiter.may_fill_index(byte_count))
-            && self.format.split_batch(start, &append.batch, &mut estimator).is_ok();
+            && split_within_limit(&*self.format, start, &append.batch, &mut estimator).is_ok();
         let peak_bytes = if is_measured { estimator.get_peak_bytes() } else { 0 };
         let measured_bytes = self.oversized_batches.find_index_bytes(append);
         BatchSize { byte_count, index_bytes: peak_bytes.min(measured_bytes.unwrap_or(u64::MAX)) }
@@ -290,9 +295,8 @@ impl AppendAdmission {
         if byte_count > TRUNCATION_RESERVE_BYTES || !self.limiter.has_space_shortage(log_end) {
             return false;
         }
-        let (start, mut contents) =
-            (append.expected_start.unwrap_or(log_end), BatchContents::default());
-        let result = self.format.split_batch(start.min(MAX_LOG_END), &append.batch, &mut contents);
+        let (start, mut contents) = (get_split_start(append, log_end), BatchContents::default());
+        let result = split_within_limit(&*self.format, start, &append.batch, &mut contents);
         let (Ok(()), BatchContents { has_truncations: true, page_record_count }) =
             (result, contents)
         else {
@@ -335,7 +339,9 @@ impl AppendAdmission {
             }
             let mut contents = BatchContents::default();
             // An invalid batch never enters the log.
-            if self.format.split_batch(start.min(MAX_LOG_END), batch, &mut contents).is_ok() {
+            if split_within_limit(&*self.format, start.min(MAX_LOG_END), batch, &mut contents)
+                .is_ok()
+            {
                 charge_bytes += compute_index_charge(byte_count, contents.page_record_count);
             }
             if charge_bytes > budget_bytes {
@@ -397,12 +403,17 @@ impl AppendAdmission {
     ) -> Result<Appended, ServiceError> {
         let &Append { writer, sequence, expected_start, .. } = append;
         let (now, start) = (consensus.get_time(), proposer.get_log_end());
+        let mut costly_pages = CostlyPages::default();
         if !proposer.state.was_refused(append) {
             if let Some(original_result) = proposer.state.check_append(append)? {
                 return Ok(original_result);
             }
             if let Some(expected_start) = expected_start.filter(|expected| *expected != start) {
                 return Err(ServiceError::PositionMismatch { expected_start, log_end: start });
+            }
+            if !append.batch.is_empty() {
+                costly_pages =
+                    self.redo_limiter.check_batch(now, &*self.format, start, &append.batch)?;
             }
         }
         let batch = Batch { writer, sequence, start, records: &append.batch };
@@ -426,6 +437,7 @@ impl AppendAdmission {
         proposer.propose_batch(&batch);
         self.conflicts.record_batch(&batch, append.condition.is_some());
         self.oversized_batches.remove_batch(writer);
+        self.redo_limiter.record_batch(now, costly_pages);
         if let Some(state) = tail_state {
             let annotation = Annotation::Tail(batch.get_end(), state);
             proposer.propose_control(ControlCommand::Annotate(annotation));

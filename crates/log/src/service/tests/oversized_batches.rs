@@ -1,7 +1,5 @@
 //! Batches with more pages than a worker could index if they were new.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
 use surgepage_format::{Page, RecordError, RecordSink, RecordTraits, RedoError};
 use surgepage_protocol::control::log::OpenWriter;
 use surgepage_protocol::control::progress::MemoryHeadroom;
@@ -100,12 +98,9 @@ fn queued_batch_is_measured_again_after_a_truncation() {
     assert!(matches!(reply, Some(Err(ServiceError::Pushback { .. }))), "{reply:?}");
 }
 
-/// Each byte changes one page of a file of its own, and as many following pages as its value.
-#[derive(Default)]
-struct CompactFormat {
-    /// The most page records that one split has produced.
-    max_record_count: AtomicU64,
-}
+/// Each byte changes 2 to the power of its value pages of a file of its own, for 1 ms of redo each.
+/// The value 255 instead changes page 0 of file 0.
+struct CompactFormat;
 
 impl RecordFormat for CompactFormat {
     fn split_batch(
@@ -114,19 +109,25 @@ impl RecordFormat for CompactFormat {
         batch: &[u8],
         sink: &mut dyn RecordSink,
     ) -> Result<(), RecordError> {
-        let mut record_count = 0;
-        for (offset, last_block) in (1u64..).zip(batch) {
-            for block in 0..=u32::from(*last_block) {
-                sink.push_record(PageId::new(offset.into(), block), start + offset, &[&[1]]);
-                record_count += 1;
+        for (offset, &value) in (1u64..).zip(batch) {
+            let (file, exponent) = if value == u8::MAX { (0, 0) } else { (offset, value) };
+            for block in 0..1 << exponent {
+                assert!(
+                    block <= 1 << 22,
+                    "the leader splits a record of {} pages",
+                    1u32 << exponent
+                );
+                if sink.is_closed() {
+                    return Ok(());
+                }
+                sink.push_record(PageId::new(file.into(), block), start + offset, &[&[1]]);
             }
         }
-        self.max_record_count.fetch_max(record_count, Relaxed);
         Ok(())
     }
 
     fn describe_record(&self, _payload: &[u8]) -> RecordTraits {
-        RecordTraits { initializes_page: false, cost_nanos: 1 }
+        RecordTraits { initializes_page: false, cost_nanos: 1_000_000 }
     }
 
     fn apply_record(
@@ -143,7 +144,7 @@ impl RecordFormat for CompactFormat {
 #[test]
 fn short_batch_of_a_compact_format_is_saved_only_if_it_fits() {
     for (page_count, is_saved) in [(2000, true), (3000, false)] {
-        let replica = recover_replica_with_format(0, 1, Arc::new(CompactFormat::default()), |_| {});
+        let replica = recover_replica_with_format(0, 1, Arc::new(CompactFormat), |_| {});
         let (mut replica, append) = elect_leader(replica);
         let append = Append { batch: vec![0; page_count].into(), ..append };
         let (_, reply) = resend_append(&mut replica, &append, Some(1_200_000)).unwrap();
@@ -152,16 +153,32 @@ fn short_batch_of_a_compact_format_is_saved_only_if_it_fits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the leader splits an oversized batch to its end")]
-fn leader_stops_splitting_range_records_that_exceed_the_index() {
-    let format = Arc::new(CompactFormat::default());
-    let replica = recover_replica_with_format(0, 1, format.clone(), |_| {});
+fn leader_stops_splitting_a_record_of_billions_of_pages() {
+    let replica = recover_replica_with_format(0, 1, Arc::new(CompactFormat), |_| {});
     let (mut replica, append) = elect_leader(replica);
-    let append = Append { batch: vec![u8::MAX; 200].into(), ..append };
-    let (_, reply) = resend_append(&mut replica, &append, Some(1_200_000)).unwrap();
-    assert!(reply.is_err(), "{reply:?}");
+    let append = Append { batch: vec![31].into(), ..append };
+    let (_, reply) = resend_append(&mut replica, &append, None).unwrap();
     assert!(
-        format.max_record_count.load(Relaxed) < 200 * 256,
-        "known issue: the leader splits an oversized batch to its end"
+        matches!(&reply, Err(ServiceError::Invalid { reason }) if reason.contains("2097152")),
+        "{reply:?}"
     );
+}
+
+#[test]
+fn one_page_gets_at_most_half_a_second_of_redo_at_once() {
+    let replica = recover_replica_with_format(0, 1, Arc::new(CompactFormat), |_| {});
+    let (mut replica, append) = elect_leader(replica);
+    let mut send_batch = |millis, sequence, batch: Vec<u8>| {
+        replica.advance_time(START_TIME + Duration::from_millis(millis));
+        let append = Append { sequence, batch: batch.into(), ..append.clone() };
+        send_request(&mut replica, Request::Append(append))
+    };
+    let reply = send_batch(0, 1, vec![u8::MAX; 501]);
+    assert!(matches!(reply, Err(ServiceError::Invalid { .. })), "{reply:?}");
+    send_batch(0, 1, vec![u8::MAX; 500]).unwrap();
+    let reply = send_batch(50, 2, vec![u8::MAX; 200]);
+    assert!(matches!(reply, Err(ServiceError::Pushback { .. })), "{reply:?}");
+    // Other pages are not delayed, whatever their total.
+    send_batch(50, 2, vec![0; 1000]).unwrap();
+    send_batch(100, 3, vec![u8::MAX; 200]).unwrap();
 }
