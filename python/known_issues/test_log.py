@@ -6,13 +6,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from expected_failure import check_promise, known_issue
 from local_cluster import Cluster, Node, wait_until
 
 from surgepage import Batch, SurgepageError
 
 
-@known_issue
 def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start() -> None:
     with Cluster(replica_count=3, server_count=1, copies=1, history="1s") as cluster:
         cluster.wait_until_archived(cluster.append_batch(Batch().write((1, 0), 0, b"x")))
@@ -62,7 +60,7 @@ def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start(
             return status if is_final else None
 
         status = wait_until("log replica 0 has checked the new archive", find_archive_status)
-        check_promise(bool(status.get("archive_id")), f"nothing is uploaded: {status}")
+        assert status.get("archive_id"), f"nothing is uploaded: {status}"
 
 
 def test_server_without_the_log_serves_no_record_that_older_log_disks_have_lost() -> None:

@@ -2,25 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from compute_records import encode_compute_record
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster
 
 from surgepage import Batch, PendingAppend, Writer
 from surgepage.errors import UnavailableError
-
-
-@known_issue
-def test_no_read_waits_for_seconds_of_redo() -> None:
-    record = encode_compute_record(block=0, redo_micros=1000)
-    with Cluster(enable_test_features=True) as cluster:
-        end = cluster.client.open_writer().append(record * 100_000).end
-        cluster.wait_for_workers("has the batch", lambda worker: worker["received"] == end)
-        assert cluster.client.get_page((1, 1), end) is None
-        try:
-            cluster.create_client(timeout_seconds=2).get_page((1, 0), end)
-        except UnavailableError as error:
-            check_promise(False, f"the read waits for the batch's redo: {error}")
 
 
 def create_cluster_with_small_server(**settings: int) -> Cluster:

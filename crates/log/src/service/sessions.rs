@@ -23,7 +23,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A shorter idle time is not replicated, so a holder that renews causes no log entries.
+/// A shorter idle time is replicated only if it spans the whole term, so a holder that renews causes
+/// hardly any log entries.
 const MIN_REPLICATED_IDLE_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub(super) struct SessionTracker {
     /// Advances by one [`SAMPLE_INTERVAL`] at most, so a pause of the leader is nobody's silence.
     clock: Duration,
     next_sample_time: Duration,
+    /// The exclusive session of an earlier term, until it shows any activity.
+    unseen_writer: Option<WriterId>,
     /// Each session's last sequence number, and the `clock` at its latest activity.
     activity: BTreeMap<WriterId, (u64, Duration)>,
 }
@@ -42,11 +45,15 @@ impl SessionTracker {
         let (term, previous_term) = (consensus.get_vote().term, consensus.log.get_end().term);
         let mut tracker = Self { term, ..Self::default() };
         let silence = proposer.state.get_annotations().silence;
+        let exclusive_writer = proposer.state.find_open_exclusive_writer();
         let mut sequences = proposer.state.iterate_sequences();
-        let session = sequences.find(|(writer, _)| *writer == silence.writer);
+        let session = sequences.find(|(writer, _)| Some(*writer) == exclusive_writer);
         drop(sequences);
-        if let Some((writer, sequence)) = session.filter(|_| silence.term == previous_term) {
-            tracker.clock = silence.idle_time;
+        if let Some((writer, sequence)) = session {
+            if (silence.term, silence.writer) == (previous_term, writer) {
+                tracker.clock = silence.idle_time;
+            }
+            tracker.unseen_writer = Some(writer);
             tracker.next_sample_time = consensus.get_time() + SAMPLE_INTERVAL;
             tracker.activity.insert(writer, (sequence, Duration::ZERO));
             tracker.replicate_silence(proposer);
@@ -65,6 +72,8 @@ impl SessionTracker {
             (writer, unchanged_sample.copied().unwrap_or((sequence, self.clock)))
         });
         self.activity = samples.collect();
+        self.unseen_writer
+            .take_if(|writer| self.activity.get(writer).is_none_or(|sample| !sample.1.is_zero()));
         self.replicate_silence(proposer);
     }
 
@@ -74,7 +83,8 @@ impl SessionTracker {
         let Some(writer) = state.find_open_exclusive_writer() else { return false };
         let Some(timeout) = find_idle_timeout(state, writer) else { return false };
         let idle_time = self.get_idle_time(writer).min(timeout);
-        let silence = match idle_time >= MIN_REPLICATED_IDLE_TIME {
+        let is_unseen = self.unseen_writer == Some(writer) && !idle_time.is_zero();
+        let silence = match is_unseen || idle_time >= MIN_REPLICATED_IDLE_TIME {
             true => WriterSilence { term: self.term, writer, idle_time },
             false => WriterSilence::default(),
         };
@@ -88,6 +98,7 @@ impl SessionTracker {
     /// Takes a sign of life that may not advance the session's sequence number. Returns whether it
     /// has proposed a reset of the replicated idle time.
     pub fn record_activity(&mut self, writer: WriterId, proposer: &mut Proposer) -> bool {
+        self.unseen_writer.take_if(|unseen_writer| *unseen_writer == writer);
         self.activity.entry(writer).and_modify(|(_, time)| *time = self.clock);
         proposer.state.get_annotations().silence.writer == writer
             && self.replicate_silence(proposer)

@@ -86,8 +86,9 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     }
 }
 
-/// Returns the oldest position of the replicas' logs. They may trim everything before the start of
-/// an archive, and a page server that is down may need all of it.
+/// Returns the oldest position that a majority of the replicas hold, so that one lost disk does not
+/// stop the first upload. They may trim everything before the start of an archive, so if a page
+/// server is down or needs older log, it is the oldest position of any replica.
 async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
     let status = client.get_cluster_status().await;
     let Some(leader) = status.find_leader() else {
@@ -96,7 +97,17 @@ async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
     };
     let replicas = status.log_replicas.iter().filter_map(|node| node.status.as_ref());
     let current_replicas = replicas.filter(|replica| replica.is_current && !replica.is_recovering);
-    Ok(current_replicas.map(|replica| replica.trimmed).fold(leader.trimmed, Position::min))
+    let mut starts = Vec::from_iter(current_replicas.map(|replica| replica.trimmed));
+    starts.sort_unstable();
+    let majority_start = starts.get(status.log_replicas.len() / 2).copied();
+    let is_checkpointed = |start: &Position| {
+        let mut servers = status.page_servers.iter().map(|node| node.status.as_ref());
+        servers.all(|server| {
+            server.is_some_and(|server| server.workers.iter().all(|own| own.checkpointed >= *start))
+        })
+    };
+    let oldest_start = starts.into_iter().fold(leader.trimmed, Position::min);
+    Ok(majority_start.filter(is_checkpointed).unwrap_or(oldest_start))
 }
 
 fn format_range(&RestorableRange { oldest, newest }: &RestorableRange) -> String {

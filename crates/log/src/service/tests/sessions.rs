@@ -34,7 +34,6 @@ fn new_leader_continues_the_idle_time_of_an_exclusive_writer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each leader forgets an idle time below 2 s")]
 fn exclusive_writer_expires_although_the_leader_changes_every_2_seconds() {
     let (mut replica, _) = start_leader();
     let holder = Holder { idle_timeout_micros: Some(8_000_000), ..Holder::default() };
@@ -44,12 +43,7 @@ fn exclusive_writer_expires_although_the_leader_changes_every_2_seconds() {
         replica = restart_leader(&replica, |_| {});
         run_timers(&mut replica, Duration::from_secs(1)..Duration::from_millis(1900));
     }
-    match send_request(&mut replica, Request::OpenWriter(Default::default())) {
-        Err(ServiceError::Fenced { .. }) => {
-            panic!("known issue: each leader forgets an idle time below 2 s")
-        }
-        reply => drop(reply.unwrap()),
-    }
+    send_request(&mut replica, Request::OpenWriter(Default::default())).unwrap();
 }
 
 #[test]

@@ -229,8 +229,7 @@ async fn segment_that_only_the_archive_has_counts_as_trimmed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the log does not continue from the archive")]
-async fn log_continues_from_the_archive_after_every_replica_lost_its_newest_segment() {
+async fn log_gives_no_position_after_every_replica_lost_its_newest_segment() {
     let cluster = LogCluster::create(3, |config| config.no_archive = false);
     let mut scenario = LogReplicaScenario { cluster, batches: Vec::new() };
     scenario.append_log(1).await;
@@ -244,8 +243,7 @@ async fn log_continues_from_the_archive_after_every_replica_lost_its_newest_segm
         cluster.wait_for_status(id, "answers", |_| true).await;
     }
     let result = client.with_timeout(Duration::from_secs(5)).get_saved_position().await;
-    let saved = result.expect("known issue: the log does not continue from the archive");
-    assert_eq!(saved, scenario.batches[0].end);
+    assert!(result.is_err(), "the archive does not show the end of the saved log: {result:?}");
 }
 
 async fn start_accepting_loss(scenario: &LogReplicaScenario) -> tokio::process::Child {

@@ -138,8 +138,7 @@ async fn follower_without_an_archive_trims_nothing_that_the_leader_has_not_archi
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a full replica blocks the log after a reboot")]
-async fn log_continues_after_a_reboot_although_one_replica_is_too_small() {
+async fn log_recovers_after_a_reboot_without_a_replica_that_is_too_small() {
     let (mut cluster, small_id) = (LogCluster::create(3, |_| {}), ReplicaId(2));
     let start_processes = async |cluster: &mut LogCluster| {
         cluster.update_config(|config| config.max_log_size = None).unwrap();
@@ -159,6 +158,10 @@ async fn log_continues_after_a_reboot_although_one_replica_is_too_small() {
     cluster.kill_all();
     cluster.list_replicas().into_iter().for_each(|id| cluster.remove_mark(id));
     start_processes(&mut cluster).await;
-    let result = cluster.connect().with_timeout(Duration::from_secs(5)).open_writer().await;
-    assert!(result.is_ok(), "known issue: a full replica blocks the log after a reboot");
+    // The other two disks are unproven, so an entry commits only if the third stores it too.
+    cluster.assert_no_leader().await;
+    cluster.kill_replica(small_id);
+    let arguments = ["log", "recover", "--lost-replica=2", "--disks-not-rolled-back"];
+    cluster.run_command(&arguments).expect_success();
+    append_text(&cluster, b"after the reboot").await;
 }
