@@ -1,4 +1,4 @@
-"""Open bugs of the replicated log, and a closed one that needs the same clusters."""
+"""Closed bugs of the replicated log, which need the clusters of this directory."""
 
 import re
 import shutil

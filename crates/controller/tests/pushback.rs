@@ -63,6 +63,8 @@ fn recovering_copy_rejoins_only_with_headroom() {
     let recovering_report = ReportProgress { is_serving: false, ..create_report(1, saved.0) };
     assert!(!limiter.handle_report(now, saved, &recovering_report).is_in_sync);
     assert!(!limiter.handle_report(now, saved, &create_report(1, BOUND + 1000)).is_in_sync);
+    // Writers are slowed from 90% of the bound.
+    assert!(!limiter.handle_report(now, saved, &create_report(1, BOUND + BOUND / 11)).is_in_sync);
     assert!(limiter.handle_report(now, saved, &create_report(1, BOUND + BOUND / 2)).is_in_sync);
 }
 

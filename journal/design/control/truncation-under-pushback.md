@@ -13,3 +13,8 @@ Compacting the table would renumber pages that the journal names, so it was not 
 the backlog has only the remaining memory, and at least 1/16 of the store's.
 
 A truncation keeps a version of each page for `history`, so it takes memory before it frees any.
+
+**Not solved: PostgreSQL.** A primary holds its WAL write lock until a flush is saved. Once any flush is stopped, the commit record of a later `DROP TABLE` stays in
+its WAL buffers, where neither the compute node nor the leader can see it. So no larger window or reserve helps. Letting every flush through would spend the reserve before
+an operator acts. The remedy that remains is PostgreSQL's own: fail the extension of relations with `ENOSPC` while a page server's disk is nearly full, so that the log never has to stop.
+That needs a signal from the leader to the preloaded library, and is not built.

@@ -410,11 +410,14 @@ impl InSyncSet {
             .min_by_key(|(_, limit)| limit.position_limit);
     }
 
-    /// A worker joins once that would not cut the write rate abruptly.
+    /// A worker joins once that would not cut the write rate abruptly. Its apply lag, which falls by
+    /// itself, must not slow writers that nothing else slows.
     fn has_headroom_to_join(&self, saved: Position, limits: &[ResourceLimit]) -> bool {
         let headrooms = self.list_lowest_limits().map(|(_, limit)| get_headroom(&limit, saved));
-        let required_headroom = headrooms.fold(1.0, f64::min) * 0.75;
+        let lowest_headroom = headrooms.fold(1.0, f64::min);
         limits.iter().all(|limit| {
+            let must_be_free = limit.resource == Resource::ApplyLag && lowest_headroom >= 1.0;
+            let required_headroom = if must_be_free { 1.0 } else { lowest_headroom * 0.75 };
             limit.position_limit >= saved && get_headroom(limit, saved) >= required_headroom
         })
     }
