@@ -18,8 +18,9 @@ use uuid::Uuid;
 use crate::backend::{Backend, MAX_SMALL_REQUESTS_IN_FLIGHT};
 use crate::envelope::{Envelope, FORMAT_VERSION};
 use crate::lineage_filter::LineageCache;
-use crate::paths::IDENTITY_PATH;
-use crate::{ArchiveError, ReadCounters};
+use crate::paths::{IDENTITY_PATH, MANIFEST_DIRECTORY};
+use crate::source::SOURCE_LINKED_PATH;
+use crate::{ArchiveError, ReadCounters, SourceLink};
 
 /// How long a request is retried if its failure would discard much work.
 const LONG_RETRY_TIMEOUT: Duration = Duration::from_mins(5);
@@ -28,7 +29,7 @@ const IMPORT_COMPLETE_PATH: &str = "import-complete";
 const OBJECT_DIRECTORY: &str = "objects";
 
 /// The settings on which the meaning of the other objects depends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub record_format: String,
     pub start_position: Position,
@@ -44,6 +45,9 @@ pub(crate) struct Identity {
     /// Whether every writer has indexed its named objects. Archives before 0.3.0 do not say.
     #[serde(default)]
     pub indexes_objects: bool,
+    /// The archive that has the pages at `start_position` until the import is complete.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<SourceLink>,
 }
 
 impl Identity {
@@ -61,20 +65,26 @@ pub struct Archive {
     pub(crate) cluster_id: Uuid,
     pub(crate) identity: Identity,
     pub(crate) lineage_cache: Arc<LineageCache>,
+    /// The identity's source, unless the import is known to be complete.
+    pub(crate) source: Option<SourceLink>,
 }
 
 impl Archive {
-    /// Opens the existing archive of `config`. Its import, if it has one, must be complete.
+    /// Opens the existing archive of `config`. Its import, if it has one, must be complete,
+    /// or able to serve from its source.
     pub async fn open(config: &ClusterConfig) -> Result<Self, ArchiveError> {
-        let archive = Self::connect(config, false).await?.load_identity().await?;
-        if let Some(source) = &archive.identity.import_source
-            && !archive.is_import_complete().await?
-        {
+        let mut archive = Self::connect(config, false).await?.load_identity().await?;
+        let Some(source) = &archive.identity.import_source else { return Ok(archive) };
+        // The second marker is written before the first is deleted.
+        let is_linked = archive.identity.source.is_some() && archive.has_marker(SOURCE_LINKED_PATH).await?;
+        let is_complete = archive.is_import_complete().await?;
+        if !is_complete && !is_linked {
             return Err(ArchiveError::Invalid(format!(
                 "the import of {source} is not complete, since the archive object \
                  {IMPORT_COMPLETE_PATH} is missing: run the same command again to resume it"
             )));
         }
+        archive.source = archive.identity.source.clone().filter(|_| !is_complete);
         Ok(archive)
     }
 
@@ -89,7 +99,7 @@ impl Archive {
     pub async fn open_or_create(config: &ClusterConfig) -> Result<Self, ArchiveError> {
         // A new archive would pass for complete although it lacks the imported pages.
         if config.is_imported != Some(true) {
-            Self::claim_prefix(config, None).await?;
+            Self::claim_prefix(config, None, None).await?;
         }
         Self::open(config).await
     }
@@ -110,6 +120,11 @@ impl Archive {
     /// Returns the id that distinguishes this archive from others with the same cluster id.
     pub fn get_id(&self) -> Uuid {
         self.identity.archive_id.unwrap_or(self.cluster_id)
+    }
+
+    /// Returns the `url` of its configuration.
+    pub fn get_url(&self) -> &str {
+        &self.config.url
     }
 
     /// Describes the imported pages with which the archive began, if it did.
@@ -160,20 +175,22 @@ impl Archive {
     pub(crate) async fn claim_prefix(
         config: &ClusterConfig,
         import_source: Option<String>,
+        source: Option<SourceLink>,
     ) -> Result<Self, ArchiveError> {
         let archive = Self::connect(config, true).await?;
         // Reading first keeps the owner on a store that ignores conditional writes.
         if let Err(ArchiveError::NotCreated { .. }) = archive.clone().load_identity().await {
-            let identity = Identity { import_source, ..archive.identity.clone() };
+            let identity = Identity { import_source, source, ..archive.identity.clone() };
             archive.create_identity(identity).await?;
         }
         archive.load_identity().await
     }
 
-    async fn connect(cluster: &ClusterConfig, may_create: bool) -> Result<Self, ArchiveError> {
-        let config = cluster.archive.clone().ok_or_else(|| {
-            ArchiveError::Invalid("the cluster configuration has no [archive] table".to_owned())
-        })?;
+    pub(crate) async fn connect(
+        cluster: &ClusterConfig,
+        may_create: bool,
+    ) -> Result<Self, ArchiveError> {
+        let config = cluster.archive.clone().ok_or_else(ArchiveError::missing_table)?;
         let identity = Identity {
             record_format: cluster.record_format.clone(),
             start_position: cluster.start_position,
@@ -183,6 +200,7 @@ impl Archive {
             archive_id: Some(Uuid::new_v4()),
             creation_time: Some(SystemTime::now()),
             indexes_objects: true,
+            source: None,
         };
         let backend = Backend::open(config.clone(), may_create).await?;
         Ok(Self {
@@ -191,6 +209,7 @@ impl Archive {
             cluster_id: cluster.cluster_id,
             identity,
             lineage_cache: Arc::default(),
+            source: None,
         })
     }
 
@@ -215,6 +234,7 @@ impl Archive {
         self.identity.first_archived = stored.first_archived;
         self.identity.creation_time = stored.creation_time;
         self.identity.indexes_objects = stored.indexes_objects;
+        self.identity.source.clone_from(&stored.source);
         if stored != self.identity {
             return Err(ArchiveError::Invalid(format!(
                 "the archive at {} was created with record_format = {:?}, start_position = {} and \
@@ -225,19 +245,31 @@ impl Archive {
         Ok(self)
     }
 
-    pub(crate) async fn is_import_complete(&self) -> Result<bool, ArchiveError> {
-        match self.find_body(&IMPORT_COMPLETE_PATH.into()).await {
-            // The object has no body, and its write starts only after the import.
+    /// Returns whether the archive has all its pages at the start position. It must be an import.
+    pub async fn is_import_complete(&self) -> Result<bool, ArchiveError> {
+        self.has_marker(IMPORT_COMPLETE_PATH).await
+    }
+
+    pub(crate) async fn has_marker(&self, path: &str) -> Result<bool, ArchiveError> {
+        match self.find_body(&path.into()).await {
+            // The object has no body, and its write starts only after what it marks.
             Err(ArchiveError::Corrupt { .. }) => Ok(true),
             result => Ok(result?.is_some()),
         }
     }
 
     pub(crate) async fn mark_import_complete(&self) -> Result<(), ArchiveError> {
-        self.write_body(&IMPORT_COMPLETE_PATH.into(), &[], PutMode::Overwrite).await
+        // An earlier run may have crashed before its last manifest was durable.
+        self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
+        self.write_body(&IMPORT_COMPLETE_PATH.into(), &[], PutMode::Overwrite).await?;
+        if self.identity.source.is_some() {
+            self.backend.delete(&SOURCE_LINKED_PATH.into()).await?;
+        }
+        Ok(())
     }
 
-    pub(crate) fn list_shards(&self) -> ShardSet {
+    /// Returns every shard.
+    pub fn list_shards(&self) -> ShardSet {
         ShardSet((0..self.identity.shard_count).map(ShardId).collect())
     }
 

@@ -152,6 +152,28 @@ impl Archive {
             || (self.identity.import_source.is_some() && name.end == self.identity.start_position)
     }
 
+    /// Reads every shard's snapshot of the start position, unless retention has replaced them.
+    pub(crate) async fn verify_initial_snapshots(&self) -> Result<(), ArchiveError> {
+        let snapshots =
+            self.find_snapshots(&self.list_shards(), self.identity.start_position).await?;
+        self.verify_snapshots(snapshots).await
+    }
+
+    pub(crate) async fn verify_snapshots(
+        &self,
+        snapshots: BTreeMap<ShardId, ShardSnapshot>,
+    ) -> Result<(), ArchiveError> {
+        let mut blocks = BTreeMap::<_, Vec<_>>::new();
+        for snapshot in snapshots.into_values() {
+            blocks.entry(snapshot.name).or_default().extend(snapshot.blocks);
+        }
+        let archive = self.clone().with_long_retries();
+        for (name, blocks) in blocks {
+            archive.verify_blocks(name, blocks).await?;
+        }
+        Ok(())
+    }
+
     /// In an archive that replaced a lost one, a late manifest of the lost one holds no shard.
     pub(crate) async fn find_manifest(
         &self,

@@ -112,6 +112,10 @@ impl ArchiveError {
         matches!(self, Self::Store(_) | Self::Timeout(_) | Self::File { .. })
     }
 
+    pub(crate) fn missing_table() -> Self {
+        Self::Invalid("the cluster configuration has no [archive] table".to_owned())
+    }
+
     pub(crate) fn corrupt(object: impl ToString, reason: impl ToString) -> Self {
         Self::Corrupt { object: object.to_string(), reason: reason.to_string() }
     }

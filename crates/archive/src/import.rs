@@ -11,11 +11,11 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::{FileId, PAGE_SIZE, Page, PageId};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
-use crate::paths::{MANIFEST_DIRECTORY, OWNER_DIRECTORY};
-use crate::shard_tasks::run_shard_tasks;
+use crate::paths::OWNER_DIRECTORY;
+use crate::shard_tasks::run_limited_shard_tasks;
 use crate::{
-    Archive, ArchiveError, MAX_BLOCK_PAGES, ReconstructOptions, Reconstruction, SnapshotWriter,
-    StoredPage, TransferSummary,
+    Archive, ArchiveError, MAX_BLOCK_PAGES, Reconstruction, SnapshotWriter, SourceLink, StoredPage,
+    TransferSummary,
 };
 
 /// Consecutive pages of one file. A manifest has it as `[FILE, FIRST_BLOCK, PAGE_COUNT]`.
@@ -83,56 +83,35 @@ pub async fn import_pages(
     for stripe in extents.into_iter().flat_map(Extent::split_stripes) {
         stripes[ShardId::for_page(stripe.first, config.shard_count).0 as usize].push(stripe);
     }
-    let (archive, shards) = start_import(config, description).await?;
-    finish_import(archive, shards, ShardSource::Files { source, stripes }).await
+    let (archive, shards) = start_import(config, description, None).await?;
+    let resumed_shard_count = config.shard_count - shards.0.len() as u32;
+    let source = ShardSource::Files { source, stripes };
+    let page_count = write_initial_snapshots(&archive, shards, source, usize::MAX).await?;
+    archive.mark_import_complete().await?;
+    Ok(TransferSummary { position: config.start_position, page_count, resumed_shard_count })
 }
 
-/// Makes the pages that `source` has at the `start_position` of `target` the contents of that new
-/// cluster, and copies the named objects, except the directory named after the record format, which
-/// that format's engine restores. No node of the new cluster may have started.
-pub async fn restore_cluster(
-    source: &Archive,
-    target: &ClusterConfig,
-    options: ReconstructOptions,
-) -> Result<TransferSummary, ArchiveError> {
-    let (record_format, shard_count) =
-        (&source.identity.record_format, source.identity.shard_count);
-    if target.cluster_id == source.cluster_id
-        || (&target.record_format, target.shard_count) != (record_format, shard_count)
-    {
-        return Err(ArchiveError::Invalid(format!(
-            "the target of a restore needs its own cluster_id, record_format = {record_format:?} \
-             and shard_count = {shard_count}"
-        )));
+impl Archive {
+    /// Returns whether a log replica has used the archive.
+    pub async fn has_started(&self) -> Result<bool, ArchiveError> {
+        let directory = OWNER_DIRECTORY.into();
+        let (owners, log_end) = tokio::try_join!(self.list_directory(&directory), self.find_last_segment_end())?;
+        Ok(!owners.is_empty() || log_end > self.identity.start_position)
     }
-    let position = target.start_position;
-    source.check_archived(position).await?;
-    let description = format!(
-        "cluster {} at position {position}, from the archive {} at {}",
-        source.cluster_id,
-        source.get_id(),
-        source.config.url
-    );
-    let (archive, shards) = start_import(target, description).await?;
-    if !shards.0.is_empty() {
-        source.copy_objects(&archive).await?;
-    }
-    let reconstruction = Box::new(source.reconstruct_pages(&shards, position, options).await?);
-    finish_import(archive, shards, ShardSource::Archive(reconstruction)).await
 }
 
 /// Claims the archive for the import of `description`, and returns the shards that remain.
-async fn start_import(
+pub(crate) async fn start_import(
     config: &ClusterConfig,
     description: String,
+    source: Option<SourceLink>,
 ) -> Result<(Archive, ShardSet), ArchiveError> {
-    let archive = Archive::claim_prefix(config, Some(description.clone())).await?;
-    let has_started = !archive.list_directory(&OWNER_DIRECTORY.into()).await?.is_empty()
-        || archive.find_last_segment_end().await? > config.start_position;
+    let archive = Archive::claim_prefix(config, Some(description.clone()), source).await?;
+    let has_started = archive.has_started().await?;
     let is_complete = archive.is_import_complete().await?;
     // Repeating the import is how a started cluster's lost completion mark is replaced.
     let contents =
-        archive.identity.import_source.as_deref().filter(|_| !(has_started && is_complete));
+ archive.identity.import_source.as_deref().filter(|_| !(has_started && is_complete));
     if contents != Some(&description) {
         return Err(ArchiveError::Invalid(format!(
             "cannot load {description}: the archive at {} already holds {}; only an empty \
@@ -148,15 +127,15 @@ async fn start_import(
     Ok((archive, shards))
 }
 
-async fn finish_import(
-    archive: Archive,
+/// Writes the snapshots of `shards` at the start position. Returns their page count.
+pub(crate) async fn write_initial_snapshots(
+    archive: &Archive,
     shards: ShardSet,
     source: ShardSource,
-) -> Result<TransferSummary, ArchiveError> {
-    let position = archive.identity.start_position;
-    let resumed_shard_count = archive.identity.shard_count - shards.0.len() as u32;
-    let source = Arc::new(source);
-    let page_count = run_shard_tasks(shards, |queue| {
+    max_task_count: usize,
+) -> Result<u64, ArchiveError> {
+    let (position, source) = (archive.identity.start_position, Arc::new(source));
+    run_limited_shard_tasks(shards, max_task_count, |queue| {
         let (archive, source) = (archive.clone(), source.clone());
         async move {
             let mut writer = SnapshotWriter::new(archive.clone(), position);
@@ -178,14 +157,10 @@ async fn finish_import(
             Ok(page_count)
         }
     })
-    .await?;
-    // An earlier run may have crashed before its last manifest was durable.
-    archive.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
-    archive.mark_import_complete().await?;
-    Ok(TransferSummary { position, page_count, resumed_shard_count })
+    .await
 }
 
-enum ShardSource {
+pub(crate) enum ShardSource {
     /// `stripes` holds the sorted stripes of each shard.
     Files {
         source: Arc<dyn PageSource>,

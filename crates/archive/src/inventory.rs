@@ -110,7 +110,7 @@ impl Archive {
         let shards = self.list_shards();
         let snapshots = self.find_readable_snapshots(&shards, position).await?;
         Ok(shards.0.iter().map(|shard| snapshots.get(shard)).all(|snapshot| {
-            (snapshot.is_some() || self.identity.starts_empty())
+            (snapshot.is_some() || self.has_initial_pages())
                 && self.get_replay_start(snapshot) >= log_start
         }))
     }
@@ -126,9 +126,10 @@ impl Archive {
         if position.is_none() {
             position = self.search_segment_times(time, false).await?;
         }
-        if position.is_none() {
+        // A branch's pin keeps segments from before the start.
+        let log_start = self.read_log_start().await?;
+        if position.is_none_or(|position| position < log_start) {
             // The log had reached its start by the time that the start was recorded.
-            let log_start = self.read_log_start().await?;
             let start_time = match self.find_write_time(LOG_START_PATH).await? {
                 None if self.identity.creation_time.is_some() => self.identity.creation_time,
                 None => self.find_write_time(IDENTITY_PATH).await?,

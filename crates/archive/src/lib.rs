@@ -5,6 +5,8 @@
 //! | `identity` | The ids of the cluster and the archive, and whether it began with an import. |
 //! | `owners/GENERATION` | The log that may write the archive, and its lineage. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
+//! | `source-linked` | Exists while a restore or a branch serves from the source that `identity` names. |
+//! | `branches/POSITION-ID` | The pin of a branch. |
 //! | `log/DIRECTORY/END-START-ORIGIN-TIME` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
 //! | `delays/END-START` | Says that the log from `START` to `END` was uploaded late. |
@@ -24,6 +26,7 @@
 
 mod archive;
 mod backend;
+mod branches;
 mod catalog;
 mod direct_write;
 mod envelope;
@@ -44,6 +47,7 @@ mod page_index;
 mod page_reader;
 mod page_window;
 mod paths;
+mod read_ahead;
 mod reconstruct;
 mod reconstruct_options;
 mod record_spill;
@@ -53,6 +57,7 @@ mod selected_pages;
 mod shard_log;
 mod shard_tasks;
 mod snapshot;
+mod source;
 mod spill_file;
 mod unverified_snapshots;
 mod upload_delays;
@@ -60,9 +65,10 @@ mod zero_pages;
 
 pub use archive::Archive;
 pub use backend::ReadCounters;
+pub use branches::{BranchDetails, BranchPin};
 pub use error::ArchiveError;
 pub use export::{export_pages, find_interrupted_export};
-pub use import::{Extent, PageSource, import_pages, restore_cluster};
+pub use import::{Extent, PageSource, import_pages};
 pub use inventory::RestorableRange;
 pub use lineage_filter::format_origin;
 pub use log_checksums::{BatchChecksum, LogChecksums};
@@ -83,3 +89,4 @@ pub use selected_pages::SelectedPages;
 pub use shard_log::compute_chunk_bytes;
 pub use shard_tasks::TransferSummary;
 pub use snapshot::{MAX_BLOCK_PAGES, SnapshotWriter, StoredPage};
+pub use source::{ArchiveAddress, SourceLink, link_restore, restore_cluster};

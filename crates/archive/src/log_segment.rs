@@ -193,6 +193,32 @@ impl Archive {
         self.remove_lost_objects(self.list_all_segments_before(position).await?).await
     }
 
+    /// Checks that segments hold all of `range`. It lists its directories in parallel.
+    pub(crate) async fn check_contiguous_log(
+        &self,
+        range: SegmentRange,
+    ) -> Result<(), ArchiveError> {
+        let last_index = range.end.0.saturating_add(MAX_SEGMENT_BYTES) >> DIRECTORY_SHIFT;
+        let indexes =
+            (range.start.0 >> DIRECTORY_SHIFT..=last_index).filter(|_| range.start < range.end);
+        let list_segments =
+            |index| async move { self.list_directory_segments(&build_directory_path(index)).await };
+        let mut listings =
+            stream::iter(indexes).map(list_segments).buffered(MAX_SMALL_REQUESTS_IN_FLIGHT);
+        let mut cursor = range.start;
+        while let Some(segments) = listings.try_next().await? {
+            for segment in segments {
+                cursor =
+                    if segment.range.contains(cursor + 1) { segment.range.end } else { cursor };
+            }
+        }
+        if cursor < range.end {
+            Err(self.explain_missing_log(cursor, range.end).await)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Like [`Self::list_segments_before`], with the segments of lost logs.
     pub(crate) async fn list_all_segments_before(
         &self,

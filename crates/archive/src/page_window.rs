@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat, Truncation};
+use surgepage_format::{PAGE_SIZE, Page, PageId, Position, RecordFormat, Truncation};
 use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
 
 /// The limits on one interval, which bound the redo of a read at an old position.
@@ -134,9 +134,31 @@ impl<'a> PageWindow<'a> {
         self.select_pages(self.pages.keys().copied().collect());
     }
 
+    pub fn get_first_page(&self) -> PageId {
+        self.first_page
+    }
+
+    pub fn precedes_end(&self, page_id: PageId) -> bool {
+        self.end_page.is_none_or(|end_page| page_id < end_page)
+    }
+
+    /// Like [`Self::insert_page`], with the `image` of a [`crate::StoredPage`].
+    pub fn insert_stored_page(
+        &mut self,
+        page_id: PageId,
+        position: Position,
+        image: Option<Box<Page>>,
+    ) {
+        self.insert_page(
+            page_id,
+            position,
+            image.map_or(PageContent::RedoFailed, PageContent::Image),
+        );
+    }
+
     fn covers_page(&self, page_id: PageId) -> bool {
         page_id >= self.first_page
-            && self.end_page.is_none_or(|end_page| page_id < end_page)
+            && self.precedes_end(page_id)
             && self.selected_pages.as_ref().is_none_or(|page_ids| page_ids.contains(&page_id))
     }
 

@@ -6,29 +6,42 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_config::ClusterConfig;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
+use crate::archive::Identity;
 use crate::catalog::ShardSnapshot;
 use crate::log_download::download_log;
 use crate::page_window::{PageHistory, PageWindow};
+use crate::read_ahead::ReadAhead;
 use crate::reconstruct_options::ReconstructOptions;
 use crate::record_spill::{RecordSpill, take_spilled_record};
+use crate::source::convert_shards;
 use crate::{Archive, ArchiveError, SegmentRange, StoredPage};
 
-const MAX_BLOCK_READS_IN_FLIGHT: usize = 4;
+const MAX_BLOCK_READS_IN_FLIGHT: usize = 16;
+const MAX_READ_AHEAD_BYTES: u64 = 64 << 20;
 
 /// Shards whose pages can be read over a range of positions. Reads may run in parallel.
 pub struct Reconstruction {
     /// A reconstruction from the log alone has neither an archive nor snapshots.
-    archive: Option<Archive>,
+    blocks: Option<ReadAhead>,
+    source: Option<SourcePages>,
     options: ReconstructOptions,
     snapshots: BTreeMap<ShardId, ShardSnapshot>,
     spill: RecordSpill,
     history_start: Position,
+}
+
+/// The pages at the start position of the shards that have no snapshot.
+struct SourcePages {
+    reconstruction: Box<Reconstruction>,
+    /// That of the archive which depends on the source, and that of the source.
+    shard_counts: (u32, u32),
 }
 
 impl Archive {
@@ -49,31 +62,92 @@ impl Archive {
         positions: RangeInclusive<Position>,
         options: ReconstructOptions,
     ) -> Result<Reconstruction, ArchiveError> {
-        let (history_start, position) = positions.into_inner();
         let archive = self.clone().with_long_retries();
-        archive.check_archived(history_start).await?;
-        let mut snapshots = archive.find_snapshots(shards, history_start).await?;
-        archive.replace_unverified_snapshots(&mut snapshots, history_start).await?;
-        let log_start = self.get_oldest_replay_start(shards, &snapshots);
-        // Only a database that started empty can do without a snapshot.
-        if !self.identity.starts_empty() && snapshots.len() < shards.0.len()
-            || log_start < archive.read_log_start().await?
+        archive.check_archived(*positions.start()).await?;
+        let log_start = archive.read_log_start().await?;
+        archive.download_history(shards, positions, log_start, options).await
+    }
+
+    /// Uses no snapshot that starts before `log_start`.
+    fn download_history(
+        self,
+        shards: &ShardSet,
+        positions: RangeInclusive<Position>,
+        log_start: Position,
+        options: ReconstructOptions,
+    ) -> BoxFuture<'_, Result<Reconstruction, ArchiveError>> {
+        let (history_start, end) = positions.into_inner();
+        Box::pin(async move {
+            let snapshots = self.select_replay_snapshots(shards, history_start, log_start).await?;
+            let Identity { start_position, shard_count, .. } = self.identity;
+            let mut source = None;
+            if snapshots.len() < shards.0.len()
+                && let Some(archive) = self.open_source().await?
+            {
+                let shard_counts = (shard_count, archive.identity.shard_count);
+                let shards =
+                    shards.0.iter().copied().filter(|shard| !snapshots.contains_key(shard));
+                let shards = convert_shards(shards, shard_count, shard_counts.1);
+                // A branch's pin keeps log from before the start of the source's log.
+                let download = (archive.with_long_retries()).download_history(
+                    &shards,
+                    start_position..=start_position,
+                    Position(0),
+                    options.clone(),
+                );
+                source = Some(SourcePages { reconstruction: download.await?.into(), shard_counts });
+            }
+            let mut spill = RecordSpill::create(&options, shard_count, 1)?;
+            for shard in &shards.0 {
+                spill.select_records(*shard, self.get_replay_start(snapshots.get(shard)));
+            }
+            let range =
+                SegmentRange { start: self.get_oldest_replay_start(shards, &snapshots), end };
+            download_log(&self, &options, shards, &mut spill, range).await?;
+            spill.flush()?;
+            let buffer_bytes = (options.memory_limit_bytes as u64 / 2).min(MAX_READ_AHEAD_BYTES);
+            let blocks = Some(ReadAhead::new(self, &snapshots, buffer_bytes));
+            Ok(Reconstruction { blocks, source, options, snapshots, spill, history_start })
+        })
+    }
+
+    /// Returns the snapshots from which the log after `log_start` rebuilds `shards` at `position`.
+    async fn select_replay_snapshots(
+        &self,
+        shards: &ShardSet,
+        position: Position,
+        log_start: Position,
+    ) -> Result<BTreeMap<ShardId, ShardSnapshot>, ArchiveError> {
+        let mut snapshots = self.find_snapshots(shards, position).await?;
+        self.replace_unverified_snapshots(&mut snapshots, position).await?;
+        if !self.has_initial_pages() && snapshots.len() < shards.0.len()
+            || self.get_oldest_replay_start(shards, &snapshots) < log_start
         {
-            return Err(ArchiveError::NoSnapshot { requested: history_start });
+            return Err(ArchiveError::NoSnapshot { requested: position });
         }
         if !self.config.accept_unverified_snapshots
             && let Some((&shard, _)) = snapshots.iter().find(|(_, snapshot)| !snapshot.is_verified)
         {
-            return Err(ArchiveError::UnverifiedSnapshot { shard, requested: history_start });
+            return Err(ArchiveError::UnverifiedSnapshot { shard, requested: position });
         }
-        let mut spill = RecordSpill::create(&options, self.identity.shard_count, 1)?;
-        for shard in &shards.0 {
-            spill.select_records(*shard, self.get_replay_start(snapshots.get(shard)));
+        Ok(snapshots)
+    }
+
+    /// Checks that a rebuild of `position` would find its manifests and segments, here and in each
+    /// source. It reads neither pages nor log.
+    pub(crate) async fn check_sources(&self, mut position: Position) -> Result<(), ArchiveError> {
+        let mut next_archive = Some(self.clone());
+        while let Some(archive) = next_archive.take() {
+            let shards = archive.list_shards();
+            let snapshots = archive.select_replay_snapshots(&shards, position, Position(0)).await?;
+            let start = archive.get_oldest_replay_start(&shards, &snapshots);
+            archive.check_contiguous_log(SegmentRange { start, end: position }).await?;
+            if snapshots.len() < shards.0.len() {
+                (next_archive, position) =
+                    (archive.open_source().await?, archive.identity.start_position);
+            }
         }
-        let range = SegmentRange { start: log_start, end: position };
-        download_log(&archive, &options, shards, &mut spill, range).await?;
-        spill.flush()?;
-        Ok(Reconstruction { archive: Some(archive), options, snapshots, spill, history_start })
+        Ok(())
     }
 
     /// Checks that `position` is inside the archived log.
@@ -104,8 +178,8 @@ impl LogReconstructor {
         let mut spill = RecordSpill::create(&options, config.shard_count, 1)?;
         shards.0.iter().for_each(|shard| spill.select_records(*shard, config.start_position));
         spill.set_window(SegmentRange { start: config.start_position, end });
-        let (archive, snapshots) = Default::default();
-        Ok(Self(Reconstruction { archive, options, snapshots, spill, history_start }))
+        let (blocks, source, snapshots) = Default::default();
+        Ok(Self(Reconstruction { blocks, source, options, snapshots, spill, history_start }))
     }
 
     /// Takes the next batch of the log.
@@ -119,6 +193,34 @@ impl LogReconstructor {
     /// Returns the reconstruction, once every batch up to its last position has been pushed.
     pub fn finish(mut self) -> Result<Reconstruction, ArchiveError> {
         self.0.spill.flush().map(|()| self.0)
+    }
+}
+
+impl SourcePages {
+    fn read_shard<'a>(
+        &'a self,
+        shard: ShardId,
+        window: &'a mut PageWindow<'_>,
+    ) -> BoxFuture<'a, Result<(), ArchiveError>> {
+        let Self { reconstruction, shard_counts: (shard_count, source_count) } = self;
+        Box::pin(async move {
+            for source_shard in convert_shards([shard], *shard_count, *source_count).0 {
+                let mut next_page = Some(window.get_first_page());
+                while let Some(first_page) =
+                    next_page.filter(|page_id| window.precedes_end(*page_id))
+                {
+                    let pages;
+                    (pages, next_page) =
+                        reconstruction.read_pages(source_shard, first_page).await?;
+                    for StoredPage { page_id, image } in pages {
+                        if ShardId::for_page(page_id, *shard_count) == shard {
+                            window.insert_stored_page(page_id, reconstruction.history_start, image);
+                        }
+                    }
+                }
+            }
+            Ok(())
+        })
     }
 }
 
@@ -196,16 +298,17 @@ impl Reconstruction {
         shard: ShardId,
         window: &mut PageWindow<'_>,
     ) -> Result<(), ArchiveError> {
-        if let Some((archive, snapshot)) = self.archive.as_ref().zip(self.snapshots.get(&shard)) {
+        if let Some((read_ahead, snapshot)) = self.blocks.as_ref().zip(self.snapshots.get(&shard)) {
             let reads = (snapshot.blocks.clone().into_iter())
-                .map(async |location| archive.read_block(snapshot.name, shard, &location).await);
+                .map(async |location| read_ahead.read_block(snapshot.name, shard, &location).await);
             let mut blocks = stream::iter(reads).buffered(MAX_BLOCK_READS_IN_FLIGHT);
             while let Some((position, pages)) = blocks.try_next().await? {
                 for StoredPage { page_id, image } in pages {
-                    let content = image.map_or(PageContent::RedoFailed, PageContent::Image);
-                    window.insert_page(page_id, position, content);
+                    window.insert_stored_page(page_id, position, image);
                 }
             }
+        } else if let Some(source) = &self.source {
+            source.read_shard(shard, window).await?;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use crate::catalog::{ShardSnapshot, SnapshotSelection};
 use crate::log_segment::LOG_START_PATH;
 use crate::paths::MANIFEST_DIRECTORY;
 use crate::snapshot::{ABANDONED_AGE, PACK_DIRECTORY, SnapshotName, build_pack_directory};
-use crate::{Archive, ArchiveError};
+use crate::{Archive, ArchiveError, SegmentRange};
 
 /// How many ends of the log are remembered over one retention.
 const SAMPLE_COUNT: u32 = 200;
@@ -122,8 +122,10 @@ impl Archive {
         let wal_pin = format!("{PIN_DIRECTORY}/{}-wal", self.identity.record_format);
         let wal_start = ages.pins.remove(&wal_pin).unwrap_or(Position::MAX);
         let oldest = ages.pins.into_values().fold(ages.retention_start, Position::min);
-        self.delete_before(oldest.min(protected), wal_start).await?;
-        self.delete_expired_runs(self.read_log_start().await?, &[]).await?;
+        // The copy from a source is complete once every shard has a snapshot of the start position.
+        if self.source.is_none() || self.is_import_complete().await? {
+            self.delete_before(oldest.min(protected), wal_start).await?;
+        }
         self.delete_unneeded_chunks(protected).await.and(write_result)
     }
 
@@ -146,7 +148,35 @@ impl Archive {
         Ok(())
     }
 
-    /// Deletes what only positions before `oldest` need, except for the log from `wal_start` on.
+    /// Returns how long `position` stays inside the retention, while the log has a leader.
+    pub async fn find_remaining_retention(
+        &self,
+        position: Position,
+    ) -> Result<Duration, ArchiveError> {
+        let Ages { retention_start, log_ends, .. } = self.read_ages().await?;
+        let next_end = log_ends.into_iter().find(|(end, _)| *end > position);
+        let age =
+            if position < retention_start { Duration::MAX } else { next_end.unwrap_or_default().1 };
+        Ok(self.config.retention.saturating_sub(age))
+    }
+
+    /// Returns the snapshots from which `position` is rebuilt, and the names of all that it may need.
+    async fn select_needed_snapshots(
+        &self,
+        names: &[SnapshotName],
+        position: Position,
+    ) -> Result<(BTreeMap<ShardId, ShardSnapshot>, BTreeSet<SnapshotName>), ArchiveError> {
+        let names = Vec::from_iter(names.iter().copied().filter(|name| name.end <= position));
+        let mut needed =
+            self.select_snapshots(&self.list_shards(), &names, |_| true).await?.into_newest()?;
+        let mut needed_names: BTreeSet<_> = needed.values().map(|snapshot| snapshot.name).collect();
+        self.replace_unverified_snapshots(&mut needed, position).await?;
+        needed_names.extend(needed.values().map(|snapshot| snapshot.name));
+        Ok((needed, needed_names))
+    }
+
+    /// Deletes what only positions before `oldest` need, except for the log from `wal_start` on, and
+    /// for what the branches need.
     async fn delete_before(
         &self,
         oldest: Position,
@@ -155,21 +185,35 @@ impl Archive {
         let (shards, all_names) = (self.list_shards(), self.list_all_snapshots(oldest).await?);
         let mut names = self.remove_lost_objects(all_names.clone()).await?;
         let lost_names = &BTreeSet::from_iter(all_names) - &names.iter().copied().collect();
-        let mut needed = self.select_snapshots(&shards, &names, |_| true).await?.into_newest()?;
+        let (needed, needed_names) = self.select_needed_snapshots(&names, oldest).await?;
         if !needed.is_empty() {
             self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
         }
-        let mut needed_names: BTreeSet<_> = needed.values().map(|snapshot| snapshot.name).collect();
-        self.replace_unverified_snapshots(&mut needed, oldest).await?;
-        needed_names.extend(needed.values().map(|snapshot| snapshot.name));
-        names.retain(|name| !needed_names.contains(name));
+        let (mut pinned_names, mut pinned_ranges) = (BTreeSet::new(), Vec::new());
+        let positions = self.list_branch_pins().await?.into_iter().map(|(position, _)| position);
+        for end in BTreeSet::from_iter(positions.filter(|position| *position < oldest)) {
+            let (snapshots, snapshot_names) = self.select_needed_snapshots(&names, end).await?;
+            pinned_names.extend(snapshot_names);
+            pinned_ranges.push(SegmentRange {
+                start: self.get_oldest_replay_start(&shards, &snapshots),
+                end,
+            });
+        }
         let replay_start = self.get_oldest_replay_start(&shards, &needed).min(wal_start);
+        // A pinned snapshot stops serving later positions in the pass that deletes its later log.
+        let log_start = self.read_log_start().await?;
+        names.retain(|name| {
+            !needed_names.contains(name)
+                && (!pinned_names.contains(name) || name.start >= log_start)
+        });
         self.verify_replacements(needed, &names, replay_start).await?;
+        names.retain(|name| !pinned_names.contains(name));
         names.extend(lost_names.into_iter().filter(|name| name.end < replay_start));
         self.delete_all(names.iter().map(|name| name.to_path()).collect()).await?;
         self.delete_directories(names.iter().map(|name| build_pack_directory(name.id)).collect())
             .await?;
-        self.delete_log_before(replay_start).await
+        self.delete_log_before(replay_start, &pinned_ranges).await?;
+        self.delete_expired_runs(self.read_log_start().await?, &pinned_ranges).await
     }
 
     /// Reads back the parts of `needed` that replace the `superseded` snapshots, or the empty start
@@ -190,19 +234,15 @@ impl Archive {
                 needed.retain(|shard, _| replaced.contains_key(shard));
             }
         }
-        let mut blocks = BTreeMap::<_, Vec<_>>::new();
-        for snapshot in needed.into_values() {
-            blocks.entry(snapshot.name).or_default().extend(snapshot.blocks);
-        }
-        let archive = self.clone().with_long_retries();
-        for (name, blocks) in blocks {
-            archive.verify_blocks(name, blocks).await?;
-        }
-        Ok(())
+        self.verify_snapshots(needed).await
     }
 
     /// One segment always shows where the log starts, so a later pass can repeat a failed write.
-    async fn delete_log_before(&self, position: Position) -> Result<(), ArchiveError> {
+    async fn delete_log_before(
+        &self,
+        position: Position,
+        pinned_ranges: &[SegmentRange],
+    ) -> Result<(), ArchiveError> {
         let mut segments = self.list_all_segments_before(position).await?;
         let last_segment = self.remove_lost_objects(segments.clone()).await?.pop();
         let expired_end = last_segment.map(|last| last.range.end);
@@ -213,6 +253,7 @@ impl Archive {
             // Two uploaders can have written that end at different times.
             segments.retain(|segment| Some(segment.range.end) != expired_end);
         }
+        segments.retain(|segment| !pinned_ranges.iter().any(|range| range.overlaps(segment.range)));
         let (path, stored_start) = (LOG_START_PATH.into(), self.read_log_start().await?);
         let log_start = stored_start.max(expired_end.max(next_start).unwrap_or_default());
         if segments.is_empty() && log_start == stored_start {

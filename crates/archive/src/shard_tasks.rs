@@ -44,9 +44,21 @@ pub(crate) async fn run_shard_tasks<Task>(
 where
     Task: Future<Output = Result<u64, ArchiveError>> + Send + 'static,
 {
+    run_limited_shard_tasks(shards, MAX_TASK_COUNT, create_task).await
+}
+
+/// Like [`run_shard_tasks`], with at most `max_task_count` tasks.
+pub(crate) async fn run_limited_shard_tasks<Task>(
+    shards: ShardSet,
+    max_task_count: usize,
+    create_task: impl Fn(ShardQueue) -> Task,
+) -> Result<u64, ArchiveError>
+where
+    Task: Future<Output = Result<u64, ArchiveError>> + Send + 'static,
+{
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let queue = ShardQueue(Arc::new(Mutex::new(shards)));
-    let task_count = (2 * core_count).min(MAX_TASK_COUNT);
+    let task_count = (2 * core_count).min(MAX_TASK_COUNT).min(max_task_count);
     let mut tasks: JoinSet<_> = (0..task_count).map(|_| create_task(queue.clone())).collect();
     let mut page_count = 0;
     while let Some(result) = tasks.join_next().await {

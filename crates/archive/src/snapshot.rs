@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::PutMode;
 use object_store::path::Path;
@@ -141,7 +141,7 @@ pub(crate) fn build_pack_directory(snapshot_id: u64) -> Path {
     format!("{PACK_DIRECTORY}/{snapshot_id:016x}").into()
 }
 
-fn build_pack_path(snapshot_id: u64, pack_index: u32) -> Path {
+pub(crate) fn build_pack_path(snapshot_id: u64, pack_index: u32) -> Path {
     build_pack_directory(snapshot_id).join(format!("{pack_index:08x}"))
 }
 
@@ -217,7 +217,9 @@ impl SnapshotWriter {
     async fn may_compress(&self) -> Result<bool, ArchiveError> {
         let lineage = self.archive.get_lineage().await?;
         let is_import = self.start == self.archive.identity.start_position;
-        Ok(lineage.names_origins || (is_import && lineage.get_epoch() == ANY_EPOCH))
+        Ok(lineage.names_origins
+            || self.archive.source.is_some()
+            || (is_import && lineage.get_epoch() == ANY_EPOCH))
     }
 
     /// Returns whether the snapshot should be published once its current shard is complete.
@@ -334,6 +336,18 @@ impl Archive {
     ) -> Result<(Position, Vec<StoredPage>), ArchiveError> {
         let path = build_pack_path(snapshot.id, location.pack_index);
         let bytes = self.backend.get(&path, Some(location.bytes.clone())).await?;
+        self.decode_block(snapshot, shard, location, bytes)
+    }
+
+    /// Like [`Self::read_block`], with the block's `bytes`.
+    pub(crate) fn decode_block(
+        &self,
+        snapshot: SnapshotName,
+        shard: ShardId,
+        location: &BlockLocation,
+        bytes: Bytes,
+    ) -> Result<(Position, Vec<StoredPage>), ArchiveError> {
+        let path = build_pack_path(snapshot.id, location.pack_index);
         let body = self.get_envelope(&path).extract_body(bytes, &path)?;
         decode_block(&body, shard)
             .filter(|(position, _)| (snapshot.start..=snapshot.end).contains(position))

@@ -15,6 +15,7 @@ use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_log_server::{get_mark_path, get_witness_path};
 use surgepage_protocol::control::Role;
+use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::{NodeId, ServerId};
 
 use crate::process::{find_process, has_stopped_thread, spawn_process};
@@ -343,13 +344,32 @@ impl LocalCluster {
 
     /// Like [`Self::wait_until_ready`], for `nodes` only.
     pub async fn wait_for_nodes(&self, nodes: &[NodeId], timeout: Duration) -> Result {
+        self.wait_for_workers(nodes, timeout, WorkerStatus::is_healthy).await
+    }
+
+    /// Like [`Self::wait_until_ready`], but the page servers of a restore may still answer from the
+    /// archive.
+    pub async fn wait_until_usable(&self, timeout: Duration) -> Result {
+        let is_ready: fn(&WorkerStatus) -> bool = match self.get_config().is_imported {
+            Some(true) => |worker| worker.is_healthy() || worker.defers_to_archive,
+            _ => WorkerStatus::is_healthy,
+        };
+        self.wait_for_workers(&self.list_nodes(), timeout, is_ready).await
+    }
+
+    async fn wait_for_workers(
+        &self,
+        nodes: &[NodeId],
+        timeout: Duration,
+        is_ready: fn(&WorkerStatus) -> bool,
+    ) -> Result {
         let start_time = Instant::now();
         let client = self.create_client()?;
         loop {
             let status = client.get_cluster_status().await;
             self.check_processes()?;
             let Some(reason) = nodes.iter().find_map(|&node| {
-                check_readiness(&status, node)
+                check_readiness(&status, node, is_ready)
                     .err()
                     .map(|reason| format!("{node} is not ready: {reason}"))
             }) else {

@@ -5,8 +5,12 @@ use surgepage_protocol::NodeId;
 use surgepage_protocol::control::page_server::WorkerStatus;
 
 /// Checks that a log replica follows a leader, or that a page server is in sync and serving. The
-/// error says what the node lacks.
-pub(crate) fn check_readiness(cluster: &ClusterStatus, node: NodeId) -> Result<(), String> {
+/// error says what the node lacks. `is_worker_ready` decides for each worker.
+pub(crate) fn check_readiness(
+    cluster: &ClusterStatus,
+    node: NodeId,
+    is_worker_ready: fn(&WorkerStatus) -> bool,
+) -> Result<(), String> {
     let (error, is_ready) = match node {
         NodeId::LogReplica(id) => {
             let replica = cluster.log_replicas.iter().find(|replica| replica.id == id);
@@ -28,7 +32,7 @@ pub(crate) fn check_readiness(cluster: &ClusterStatus, node: NodeId) -> Result<(
             let server = cluster.page_servers.iter().find(|server| server.id == id);
             let server = server.ok_or("it is not in the shard map")?;
             let is_ready = server.status.as_ref().is_some_and(|status| {
-                !status.workers.is_empty() && status.workers.iter().all(WorkerStatus::is_healthy)
+                !status.workers.is_empty() && status.workers.iter().all(is_worker_ready)
             });
             (&server.error, is_ready)
         }

@@ -8,6 +8,7 @@ mod descriptor_table;
 mod exit_status;
 mod log_output;
 mod logging;
+mod new_cluster;
 mod position_arguments;
 mod record_format;
 mod table;

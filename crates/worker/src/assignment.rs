@@ -17,6 +17,8 @@ pub struct AssignedShards {
     pub(crate) held: BTreeSet<ShardId>,
     /// Those to which clients route reads.
     pub(crate) serving: BTreeSet<ShardId>,
+    /// Whether the worker loads none of its shards, and leaves their reads to the archive reader.
+    pub(crate) is_deferred: bool,
 }
 
 impl AssignedShards {
@@ -25,13 +27,20 @@ impl AssignedShards {
         let held = map.list_shards(worker).0;
         let is_serving = |shard: &ShardId| map.shards[shard.0 as usize].serving.contains(&worker);
         let serving = held.iter().copied().filter(is_serving).collect();
-        Self { map, held, serving }
+        Self { map, held, serving, is_deferred: false }
+    }
+
+    /// Returns the assignment of a worker of an attached branch, which follows the log without shards.
+    pub fn defer_loading(map: Arc<ShardMap>) -> Self {
+        Self { map, is_deferred: true, ..Self::default() }
     }
 
     /// Returns whether a map is known, and gives the page to other workers.
     pub(crate) fn excludes_page(&self, page_id: PageId) -> bool {
         let shard_count = self.map.shards.len() as u32;
-        self.map.version > 0 && !self.held.contains(&ShardId::for_page(page_id, shard_count))
+        self.map.version > 0
+            && !self.is_deferred
+            && !self.held.contains(&ShardId::for_page(page_id, shard_count))
     }
 
     /// Returns the workers other than `own_id` that should have `shard`.
@@ -58,6 +67,8 @@ pub(crate) struct Assignment {
     pub has_serving_shards: bool,
     /// Why the store was replaced by an empty one, until it has those shards again.
     pub rebuild_reason: Option<String>,
+    /// Whether the store was empty when a load from the archive started.
+    pub is_loaded_from_archive: bool,
 }
 
 impl Assignment {

@@ -70,6 +70,20 @@ impl SharedState {
         (self.readiness == Readiness::Serving || needs_no_log) && self.assignment.has_serving_shards
     }
 
+    /// Returns whether clients get their pages sooner from the archive than from this store.
+    #[inline]
+    pub fn defers_to_archive(&self) -> bool {
+        let assignment = &self.assignment;
+        let lacks_pages = match (assignment.get_ready_count(), self.readiness) {
+            (0, _) => assignment.shards.is_deferred || !assignment.shards.serving.is_empty(),
+            (_, Readiness::CatchingUp | Readiness::WarmingUp { .. }) => {
+                assignment.is_loaded_from_archive
+            }
+            _ => false,
+        };
+        lacks_pages && self.config.archive.is_some()
+    }
+
     #[inline]
     pub fn check_readiness(&self, now: Instant) -> Result<(), ServiceError> {
         match self.readiness.find_refusal_reason(self.log.last_frame_time, now) {

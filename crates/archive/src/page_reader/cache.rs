@@ -35,13 +35,18 @@ type Item = (Arc<dyn Any + Send + Sync>, u64);
 #[derive(Clone)]
 struct ItemWeighter;
 
-impl Weighter<CacheKey, Item> for ItemWeighter {
-    fn weight(&self, _: &CacheKey, (_, byte_count): &Item) -> u64 {
+impl Weighter<(usize, CacheKey), Item> for ItemWeighter {
+    fn weight(&self, _: &(usize, CacheKey), (_, byte_count): &Item) -> u64 {
         *byte_count
     }
 }
 
-pub(super) struct ObjectCache(Cache<CacheKey, Item, ItemWeighter>);
+pub(super) struct ObjectCache {
+    /// An archive shares them with its sources.
+    items: Arc<Cache<(usize, CacheKey), Item, ItemWeighter>>,
+    /// How many sources lie between the first archive and this one.
+    depth: usize,
+}
 
 impl ObjectCache {
     pub fn new(capacity_bytes: u64) -> Self {
@@ -50,7 +55,13 @@ impl ObjectCache {
             .estimated_items_capacity((capacity_bytes as usize / PAGE_SIZE).max(1))
             .build()
             .expect("the options are complete");
-        Self(Cache::with_options(options, ItemWeighter, Default::default(), Default::default()))
+        let items =
+            Cache::with_options(options, ItemWeighter, Default::default(), Default::default());
+        Self { items: items.into(), depth: 0 }
+    }
+
+    pub fn share_with_source(&self) -> Self {
+        Self { items: self.items.clone(), depth: self.depth + 1 }
     }
 
     /// Returns the value of `key`. Of concurrent callers, only one runs its `load`.
@@ -65,7 +76,7 @@ impl ObjectCache {
             let byte_count = (ITEM_BYTES + count_bytes(&value)) as u64;
             Ok::<Item, ArchiveError>((Arc::new(value), byte_count))
         };
-        let (value, _) = self.0.get_or_insert_async(&key, load_item).await?;
+        let (value, _) = self.items.get_or_insert_async(&(self.depth, key), load_item).await?;
         Ok(value.downcast().expect("each kind of key has one type"))
     }
 }

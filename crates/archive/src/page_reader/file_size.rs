@@ -5,15 +5,24 @@
 
 use std::sync::Arc;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{LocalBoxFuture, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
-use surgepage_protocol::shard::{STRIPE_PAGES, ShardSet};
+use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
 use super::{FileTruncations, LogPart, PageReader};
 use crate::page_index::{Cursor, EntryKind, Key, SortedEntries, SortedLog, get_level_bytes};
+use crate::source::convert_shards;
 use crate::{ArchiveError, Extent, SegmentRange};
+
+/// Asks for the size of `file` at `end`, as if it were then truncated to `max_size`.
+#[derive(Clone, Copy)]
+struct SizeQuery {
+    file: FileId,
+    end: Position,
+    max_size: u64,
+}
 
 /// The log of a query: its archived parts, and the tail after them.
 struct QueryLog<'a> {
@@ -32,27 +41,52 @@ impl PageReader {
         shards: &ShardSet,
         tail: &[Arc<SortedLog>],
     ) -> Result<u64, ArchiveError> {
-        self.retry_with_new_listing(async || {
-            self.compute_file_size(file, position, shards, tail).await
-        })
-        .await
+        self.read_size_below(SizeQuery { file, end: position, max_size: u64::MAX }, shards, tail)
+            .await
+    }
+
+    fn read_size_below<'a>(
+        &'a self,
+        query: SizeQuery,
+        shards: &'a ShardSet,
+        tail: &'a [Arc<SortedLog>],
+    ) -> LocalBoxFuture<'a, Result<u64, ArchiveError>> {
+        Box::pin(self.retry_with_new_listing(async move || {
+            self.compute_file_size(query, shards, tail).await
+        }))
+    }
+
+    async fn read_source_size(
+        &self,
+        source: &Self,
+        query: SizeQuery,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> Result<u64, ArchiveError> {
+        let [count, source_count] =
+            [self, source].map(|reader| reader.archive.identity.shard_count);
+        source.read_size_below(query, &convert_shards(shards, count, source_count), &[]).await
     }
 
     async fn compute_file_size(
         &self,
-        file: FileId,
-        end: Position,
+        query: SizeQuery,
         shards: &ShardSet,
         tail: &[Arc<SortedLog>],
     ) -> Result<u64, ArchiveError> {
+        let SizeQuery { file, end, .. } = query;
+        if let Some(parent) = self.find_parent_for(end).await? {
+            return self.read_source_size(parent, query, shards.0.iter().copied()).await;
+        }
         let archived = tail.first().map_or(end, |first| first.range.start.min(end));
-        let (bases, _) =
+        let (mut bases, _) =
             tokio::try_join!(self.select_bases(shards, archived), self.list_usable_runs())?;
         let start = bases.iter().map(|base| base.start).min().unwrap_or(archived);
         let parts = self.list_parts(SegmentRange { start, end: archived }).await?;
         let log = QueryLog { parts, tail, end };
-        let (marks, truncations) = self.find_highest_blocks(file, &log).await?;
-        let find_limit = |start| truncations.find_limit(SegmentRange { start, end });
+        let (marks, mut truncations) = self.find_highest_blocks(file, &log).await?;
+        // The query's limit acts as a truncation after every record.
+        truncations.0.extend(query.max_size.try_into().map(|limit| (Position::MAX, limit)));
+        let find_limit = |start| truncations.find_limit(SegmentRange { start, end: Position::MAX });
         // A page exists at `size` - 1, and none from `max_size` on.
         let (mut size, mut max_size) = (0, 0);
         for (position, block_count) in marks {
@@ -69,6 +103,15 @@ impl PageReader {
                 }
             };
             self.visit_extents(base, add_extent).await?;
+        }
+        bases.retain(|base| base.snapshot.is_none());
+        if let Some(base) = bases.first()
+            && let Some(source) = self.open_source().await?
+        {
+            let query = SizeQuery { file, end: base.start, max_size: find_limit(base.start) };
+            size = size.max(
+                self.read_source_size(source, query, bases.iter().map(|base| base.shard)).await?,
+            );
         }
         for probe_count in [1, STRIPE_PAGES.into()] {
             let blocks = max_size.saturating_sub(probe_count).max(size)..max_size;
@@ -134,7 +177,7 @@ impl PageReader {
                 if (entry.kind, page_id.file) == (EntryKind::Record, file)
                     && u64::from(page_id.block) >= size
                     && entry.position <= log.end
-                    && truncations.find_removal(page_id, log.end) < Some(entry.position)
+                    && truncations.find_removal(page_id, Position::MAX) < Some(entry.position)
                 {
                     size = u64::from(page_id.block) + 1;
                 }

@@ -17,7 +17,7 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{ShardId, ShardSet};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use self::cache::{CacheKey, Listing, ObjectCache};
 pub(crate) use self::log_parts::LogPart;
@@ -53,6 +53,7 @@ pub struct PageReader {
     /// The listed runs that have a missing or damaged object.
     unusable_runs: Mutex<BTreeSet<RunName>>,
     sort_permits: Semaphore,
+    source: OnceCell<Option<Box<PageReader>>>,
 }
 
 /// The position and the block count of each truncation of one file, in any order.
@@ -102,8 +103,14 @@ struct PageChanges {
 impl PageReader {
     /// Creates a reader with empty caches. It sends no request yet.
     pub fn new(archive: Archive, options: ReaderOptions) -> Self {
+        let cache = ObjectCache::new(options.cache_bytes);
+        Self::with_cache(archive, options, cache)
+    }
+
+    fn with_cache(archive: Archive, options: ReaderOptions, cache: ObjectCache) -> Self {
         Self {
-            cache: ObjectCache::new(options.cache_bytes),
+            cache,
+            source: OnceCell::new(),
             archive,
             options,
             runs: Listing::default(),
@@ -116,6 +123,26 @@ impl PageReader {
     /// Returns the archive.
     pub fn get_archive(&self) -> &Archive {
         &self.archive
+    }
+
+    /// Returns the reader of the archive's source, if it has one.
+    async fn open_source(&self) -> Result<Option<&Self>, ArchiveError> {
+        let create_reader = |source| {
+            Box::new(Self::with_cache(source, self.options.clone(), self.cache.share_with_source()))
+        };
+        let open_source =
+            async || self.archive.open_source().await.map(|source| source.map(create_reader));
+        Ok(self.source.get_or_try_init(open_source).await?.as_deref())
+    }
+
+    /// Returns the parent's reader if `position` precedes this archive, which must then be a branch.
+    async fn find_parent_for(&self, position: Position) -> Result<Option<&Self>, ArchiveError> {
+        if position >= self.archive.identity.start_position {
+            return Ok(None);
+        } else if !self.archive.get_source().is_some_and(|source| source.is_branch) {
+            return Err(ArchiveError::Expired { requested: position });
+        }
+        self.open_source().await
     }
 
     pub(crate) fn get_format(&self) -> &dyn RecordFormat {
@@ -160,6 +187,9 @@ impl PageReader {
         page_id: PageId,
         position: Position,
     ) -> Result<PageContent, ArchiveError> {
+        if let Some(parent) = self.find_parent_for(position).await? {
+            return Ok(PageContent::clone(&*parent.read_archived_page(page_id, position).await?));
+        }
         let shard = ShardId::for_page(page_id, self.archive.identity.shard_count);
         let shards = ShardSet([shard].into());
         let (mut bases, _) =
@@ -181,7 +211,7 @@ impl PageReader {
             Ok::<_, ArchiveError>(changes)
         };
         let (changes, (mut content, start)) =
-            tokio::try_join!(read_log, self.read_base_page(&base, page_id, position))?;
+            tokio::try_join!(read_log, self.read_base_page(&base, page_id))?;
         let removal = changes.iter().filter_map(|changes| changes.removal).max();
         let entries = changes.iter().rev().flat_map(|changes| changes.entries.iter().rev());
         apply_changes(self.get_format(), (&mut content, start), entries, removal);
@@ -213,8 +243,8 @@ impl PageReader {
                 Err(ArchiveError::UnusableRun { run, .. }) => {
                     self.unusable_runs.lock().expect("no holder of the lock panics").insert(run);
                 }
-                // Retention may have deleted a snapshot and its log since the listing.
-                Err(error) if !error.is_outage() && !has_listed_again => {
+                // Since the listing, newer snapshots may have replaced old ones, or the source.
+                Err(_) if !has_listed_again => {
                     has_listed_again = true;
                     self.snapshots.expire().await;
                 }

@@ -47,9 +47,6 @@ impl PageReader {
         position: Position,
     ) -> Result<Vec<ShardBase>, ArchiveError> {
         let (archive, identity) = (&self.archive, &self.archive.identity);
-        if position < identity.start_position {
-            return Err(ArchiveError::Expired { requested: position });
-        }
         let list_snapshots = async {
             let (names, log_start) =
                 tokio::try_join!(archive.list_snapshots(Position::MAX), archive.read_log_start())?;
@@ -92,7 +89,7 @@ impl PageReader {
             snapshot: None,
         }));
         for base in &mut bases {
-            let exists = base.snapshot.is_some() || identity.starts_empty();
+            let exists = base.snapshot.is_some() || archive.has_initial_pages();
             match unverified_bases.remove(&base.shard) {
                 Some(_) if exists && base.start >= listing.log_start => {}
                 Some(unverified) if archive.config.accept_unverified_snapshots => {
@@ -128,8 +125,13 @@ impl PageReader {
         &self,
         base: &ShardBase,
         page_id: PageId,
-        _position: Position,
     ) -> Result<(PageContent, Position), ArchiveError> {
+        if base.snapshot.is_none()
+            && let Some(source) = self.open_source().await?
+        {
+            let content = source.read_archived_page(page_id, base.start).await?;
+            return Ok((PageContent::clone(&content), base.start));
+        }
         let mut found = None;
         let select_block = |location, extent: &Extent| {
             found = found.or(extent.contains(page_id).then_some(location));

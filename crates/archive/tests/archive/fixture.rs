@@ -25,6 +25,7 @@ const START: Position = Position((1 << 30) - 30_000);
 
 pub type Pages = BTreeMap<PageId, Box<Page>>;
 
+#[derive(Clone)]
 struct Record {
     page_id: PageId,
     is_truncation: bool,
@@ -38,6 +39,7 @@ pub struct Fixture {
     pub archive: Archive,
     /// With it, segments and snapshots name their origins.
     pub log: Option<Lineage>,
+    /// In a branch, they begin with its parent's.
     records: Vec<Record>,
 }
 
@@ -76,6 +78,24 @@ impl Fixture {
         let archive = Archive::open_or_create(&config).await?;
         let records = (0..RECORD_COUNT).map(generate_record).collect();
         Ok(Self { directory, config, archive, log: None, records })
+    }
+
+    /// Returns a branch after `record_count` records, whose later ones depend on `seed`.
+    pub async fn create_branch(
+        &self,
+        record_count: usize,
+        shard_count: u32,
+        seed: usize,
+    ) -> Result<Self, ArchiveError> {
+        let directory = TempDir::new().unwrap();
+        let archive = ArchiveConfig::for_directory(&directory.path().join("archive"));
+        let config =
+            ClusterConfig { shard_count, ..build_config(archive, self.get_position(record_count)) };
+        self.archive.create_branch(&config).await?;
+        let own_records =
+            (record_count..RECORD_COUNT).map(|index| generate_record(seed * RECORD_COUNT + index));
+        let records = self.records[..record_count].iter().cloned().chain(own_records).collect();
+        Ok(Self { directory, archive: Archive::open(&config).await?, config, log: None, records })
     }
 
     pub fn set_record_count(&mut self, record_count: usize) {
@@ -181,7 +201,7 @@ impl Fixture {
         archive: &Archive,
         position: Position,
     ) -> Result<Pages, ArchiveError> {
-        self.read_shards(archive, 0..SHARD_COUNT, position).await
+        self.read_shards(archive, 0..self.config.shard_count, position).await
     }
 
     pub async fn read_shards(

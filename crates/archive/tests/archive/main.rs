@@ -1,5 +1,6 @@
 //! Tests of the archive against an in-memory model, in a directory and on an S3 server.
 
+mod branches;
 mod compatibility;
 mod damaged_objects;
 mod export;

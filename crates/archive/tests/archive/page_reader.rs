@@ -17,7 +17,7 @@ use surgepage_format::{
     mix_bits,
 };
 use surgepage_protocol::page_interval::PageContent;
-use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_protocol::shard::ShardSet;
 use tokio::sync::watch;
 
 use crate::fixture::{Fixture, Pages, RECORD_COUNT, SHARD_COUNT, assert_error};
@@ -63,8 +63,9 @@ pub async fn assert_reader_matches(
     for file in (0..3).map(FileId) {
         let last_page = expected.keys().rfind(|page_id| page_id.file == file);
         let mut size = 0;
-        for shards in [0..3, 3..SHARD_COUNT] {
-            let shards = ShardSet(shards.map(ShardId).collect());
+        let (even, odd) =
+            reader.get_archive().list_shards().0.into_iter().partition(|shard| shard.0 % 2 == 0);
+        for shards in [even, odd].map(ShardSet) {
             size = size.max(reader.read_file_size(file, position, &shards, tail).await?);
         }
         assert_eq!(
@@ -82,7 +83,7 @@ pub async fn assert_reader_matches(
     Ok(())
 }
 
-async fn assert_positions_match(
+pub async fn assert_positions_match(
     fixture: &Fixture,
     reader: &PageReader,
     record_counts: impl IntoIterator<Item = usize>,

@@ -14,5 +14,7 @@ pub use cache::{Lookup, PageCache};
 pub use copies::{CopyHealth, ShardCopy};
 pub use hedging::HedgePolicy;
 pub use retry_policy::{Retry, RetryPolicy};
-pub use round::{PageSlot, REPLY_TIMEOUT, Round, RoundFailure, RoundIo, RoundSettings};
+pub use round::{
+    ARCHIVE_FALLBACK_DELAY, PageSlot, REPLY_TIMEOUT, Round, RoundFailure, RoundIo, RoundSettings,
+};
 pub use window::{Outcome, OutcomeSink, Submission, Window};

@@ -30,6 +30,9 @@ const MIN_FAILURE_SILENCE: Duration = Duration::from_millis(400);
 /// newer shard map.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Once a copy has referred to the archive, a silent copy is awaited only this long.
+pub const ARCHIVE_FALLBACK_DELAY: Duration = Duration::from_millis(100);
+
 /// How often the shard map is fetched while workers report a newer one.
 const STALE_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -62,6 +65,10 @@ pub trait RoundIo {
     fn count_later_replies(&self, request: &Self::Request) -> u64;
     /// Takes over `request`, and later passes its outcome to [`super::CopyHealth::finish_probe`].
     fn watch_probe(&mut self, copy: Self::Copy, request: Self::Request);
+    /// Returns whether the read continues in the archive if the round ends with `error`.
+    fn should_read_archive(&self, _error: &ClientError) -> bool {
+        false
+    }
     /// Describes an invalid reply of `copy`.
     fn convert_error(&self, copy: Self::Copy, error: DecodeError) -> ClientError;
 }
@@ -256,6 +263,8 @@ impl<C: ShardCopy, R> Round<C, R> {
             io.refresh_map(REPLY_TIMEOUT);
             is_over = io.has_newer_map();
         }
+        is_over |= elapsed >= ARCHIVE_FALLBACK_DELAY
+            && self.failure.error.as_ref().is_some_and(|error| io.should_read_archive(error));
         if !is_over
             && self.should_hedge(io, hedge_policy, elapsed)
             && !PlantedBug::NeverHedge.is_active()

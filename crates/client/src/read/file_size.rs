@@ -15,14 +15,11 @@ use tokio::time::{sleep, timeout};
 use super::{Read, ReadOptions};
 use crate::channel::Channel;
 use crate::client::retry_until_timeout;
-use crate::machines::{REPLY_TIMEOUT, RoundFailure};
+use crate::machines::{ARCHIVE_FALLBACK_DELAY, REPLY_TIMEOUT, RoundFailure};
 use crate::routing::{Routes, Worker};
 use crate::{Client, ClientError};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Once a copy has referred to the archive, a silent copy is awaited only this long.
-const ARCHIVE_FALLBACK_DELAY: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Returns 1 + the highest written block of `file` at `position`, or 0 if it has none.

@@ -114,6 +114,10 @@ impl<'a> RoundIo for RoundDriver<'a> {
         watch_probe(self.client, worker.clone(), request);
     }
 
+    fn should_read_archive(&self, error: &ClientError) -> bool {
+        self.client.should_read_archive(error)
+    }
+
     fn convert_error(&self, worker: Self::Copy, error: DecodeError) -> ClientError {
         worker.channel.target.convert_error(error)
     }

@@ -25,4 +25,6 @@ pub(crate) struct ClusterView {
     map_is_stale: Notify,
     /// Whether the map's address for this server's id leads elsewhere.
     is_superseded: AtomicBool,
+    /// Whether the workers load no shards, because the cluster is an attached branch.
+    pub is_loading_deferred: AtomicBool,
 }

@@ -17,6 +17,7 @@ use super::map_epoch::{EpochCheck, clear_foreign_map_problem};
 use super::multiplexer::update_relays;
 use crate::layout::{SHARD_MAP_FILE, ServerMetadata, load_shard_map, save_shard_map};
 use crate::server::Server;
+use crate::transfer::{follow_source, should_defer_loading};
 
 /// How often a server that gets no records frames asks for the map.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,8 +45,15 @@ pub(crate) async fn follow_shard_map(
     let cluster = &server.cluster;
     let mut backoff = INITIAL_BACKOFF;
     let mut epoch_check = EpochCheck::new(&server);
+    let mut was_deferred = should_defer_loading(&server).await;
+    cluster.is_loading_deferred.store(was_deferred, Relaxed);
+    tokio::task::spawn_local(follow_source(server.clone()));
     loop {
         let base = cluster.shard_map.borrow().clone();
+        if was_deferred && !cluster.is_loading_deferred.load(Relaxed) {
+            was_deferred = false;
+            assign_shards(&server, &base).await;
+        }
         let version = base.version;
         if version > metadata.shard_map_version
             && let Err(error) = store_map(&server, &base, &mut metadata)
@@ -91,11 +99,20 @@ async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetada
     }
     update_relays(server, &map.servers);
     let map = Arc::new(map);
-    for worker in &server.workers {
-        worker.set_shards(AssignedShards::new(map.clone(), worker.id)).await;
-    }
+    assign_shards(server, &map).await;
     tracing::info!(version = map.version, "following a new shard map");
     server.cluster.shard_map.send_replace(map);
+}
+
+async fn assign_shards(server: &Server, map: &Arc<ShardMap>) {
+    for worker in &server.workers {
+        let shards = if server.cluster.is_loading_deferred.load(Relaxed) {
+            AssignedShards::defer_loading(map.clone())
+        } else {
+            AssignedShards::new(map.clone(), worker.id)
+        };
+        worker.set_shards(shards).await;
+    }
 }
 
 fn store_map(server: &Server, map: &ShardMap, metadata: &mut ServerMetadata) -> io::Result<()> {

@@ -13,6 +13,7 @@ mod recent_position;
 mod reconstruction;
 mod shard_log;
 mod snapshot;
+mod source_copy;
 mod source_verification;
 mod store_comparison;
 
@@ -25,6 +26,7 @@ pub(crate) use migrated_store::{
 pub(crate) use page_index::start_indexer;
 pub(crate) use shard_log::write_due_chunks;
 pub(crate) use snapshot::write_due_snapshots;
+pub(crate) use source_copy::{follow_source, should_defer_loading};
 use surgepage_archive::ArchiveError;
 use surgepage_client::ClientError;
 use surgepage_format::Position;

@@ -156,7 +156,7 @@ impl Snapshotter {
         // A worker without pages can have an unverified snapshot too, unless the log is empty.
         let may_have_snapshot =
             status.stored_page_count > 0 || status.received > self.server.config.start_position;
-        if status.is_serving && may_have_snapshot {
+        if status.is_serving && status.ready_shard_count > 0 && may_have_snapshot {
             let archive = open_archive(&self.server).await?;
             let unverified_shards = archive.list_unverified_shards(&shards).await?;
             self.write_snapshots(&archive, map, unverified_shards).await?;
@@ -211,7 +211,10 @@ impl Snapshotter {
     /// Returns the shards that need a snapshot, the one with the oldest snapshot first.
     async fn list_due_shards(&self, map: &ShardMap) -> Vec<ShardId> {
         let status = self.worker.get_status().await;
-        if !status.is_serving || Some(status.received) < self.first_archived {
+        if !status.is_serving
+            || status.defers_to_archive
+            || Some(status.received) < self.first_archived
+        {
             return Vec::new();
         }
         let shard_bytes = status.stored_page_count * PAGE_SIZE as u64

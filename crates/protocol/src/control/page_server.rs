@@ -158,6 +158,9 @@ pub struct WorkerStatus {
     pub incarnation: Option<u64>,
     /// Whether it has caught up and answers reads.
     pub is_serving: bool,
+    /// Whether its reads are answered from the archive: during a load, or in an attached branch.
+    #[serde(default)]
+    pub defers_to_archive: bool,
     /// Whether its limits apply to writers.
     pub is_in_sync: bool,
     /// How many shards it can answer for.

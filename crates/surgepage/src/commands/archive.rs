@@ -50,6 +50,15 @@ struct CommonArguments {
     output: OutputArguments,
 }
 
+#[derive(serde::Serialize)]
+struct RangeReport {
+    #[serde(flatten)]
+    range: RestorableRange,
+    /// The archive that a branch or an incomplete restore still needs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    source: Option<String>,
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     let (Action::Range(common) | Action::Position { common, .. } | Action::Create(common)) =
@@ -68,7 +77,8 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 let oldest = RestoredDatabase::find_oldest_position(config, oldest).await?;
                 range.oldest = oldest.filter(|oldest| *oldest <= range.newest);
             }
-            common.output.print(&range, format_range)
+            let source = archive.get_source().map(|source| source.address.archive.url.clone());
+            common.output.print(&RangeReport { range, source }, format_range)
         }
         Action::Position { time, .. } => {
             common.output.print(&find_position_at(config, time).await?, ToString::to_string)
@@ -110,9 +120,16 @@ async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
     Ok(majority_start.filter(is_checkpointed).unwrap_or(oldest_start))
 }
 
-fn format_range(&RestorableRange { oldest, newest }: &RestorableRange) -> String {
-    match oldest {
-        Some(oldest) => format!("positions {oldest} to {newest} are restorable"),
-        None => "no position is restorable until every shard has a snapshot".to_owned(),
+fn format_range(
+    RangeReport { range: RestorableRange { oldest, newest }, source }: &RangeReport,
+) -> String {
+    match (oldest, source) {
+        (Some(oldest), None) => format!("positions {oldest} to {newest} are restorable"),
+        (Some(oldest), Some(url)) => {
+            format!(
+                "positions {oldest} to {newest} are restorable, together with the archive at {url}"
+            )
+        }
+        (None, _) => "no position is restorable until every shard has a snapshot".to_owned(),
     }
 }

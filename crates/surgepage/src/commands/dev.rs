@@ -82,7 +82,7 @@ async fn start_cluster(arguments: UpArguments) -> anyhow::Result<()> {
     let result = tokio::select! {
         biased;
         _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
-        result = async { cluster.start_all()?; cluster.wait_until_ready(READY_TIMEOUT).await } => {
+        result = async { cluster.start_all()?; cluster.wait_until_usable(READY_TIMEOUT).await } => {
             result.map_err(Into::into)
         }
     };

@@ -4,6 +4,7 @@
 mod append;
 mod archive;
 mod bench;
+mod branch;
 mod certificates;
 mod check;
 mod check_config;
@@ -57,6 +58,7 @@ pub enum Command {
     Import(import::Arguments),
     Export(export::Arguments),
     Restore(restore::Arguments),
+    Branch(branch::Arguments),
     Inspect(inspect::Arguments),
     Postgres(postgres::Arguments),
     Plan(plan::Arguments),
@@ -96,6 +98,7 @@ impl Command {
             Self::Import(arguments) => import::run(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Restore(arguments) => restore::run(arguments),
+            Self::Branch(arguments) => branch::run(arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
             Self::Postgres(arguments) => postgres::run(arguments),
             Self::Plan(arguments) => plan::run(arguments),

@@ -1,81 +1,91 @@
 //! `surgepage restore`.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
-use surgepage_archive::restore_cluster;
-use surgepage_config::ClusterConfig;
-use surgepage_format::Position;
-use surgepage_postgres_compute::RestoredDatabase;
+use serde::Serialize;
+use surgepage_archive::{TransferSummary, link_restore, restore_cluster};
+use surgepage_client::Client;
 
-use crate::arguments::{ClusterArguments, OutputArguments};
-use crate::transfer::{
-    build_reconstruct_options, format_summary, open_archive_at, prepare_local_cluster,
-    update_config_file,
-};
+use crate::arguments::OutputArguments;
+use crate::new_cluster::{NewCluster, NewClusterArguments};
+use crate::transfer::{build_reconstruct_options, format_summary};
+
+/// A running source must keep the position for this long, or the pages are copied first.
+const MIN_REMAINING_RETENTION: Duration = Duration::from_hours(24);
+
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Create a new cluster from the pages of an archived position
 ///
-/// It only reads the source's archive. The new cluster's log continues from the position. Run the
-/// same command again to resume an interrupted restore.
+/// It only reads the source's archive. The new cluster serves at once, and its log continues from
+/// the position. Its page servers copy the pages, and `status` shows restore_incomplete until they
+/// no longer need the source. The command can be repeated.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     surgepage restore --cluster cluster.toml --position 8200000 --dir restored\n  \
     surgepage dev up --dir restored")]
 pub struct Arguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
-    /// The position to restore
+    new_cluster: NewClusterArguments,
+    /// Copy the pages here, and return once the new cluster is independent of the source
     #[arg(long)]
-    position: Position,
-    /// The configuration of a cluster that has never started. Its start_position and is_imported are
-    /// rewritten, and its shard_count becomes the source's
-    #[arg(long, value_name = "FILE", required_unless_present = "dir", conflicts_with = "dir")]
-    target: Option<PathBuf>,
-    /// Create a local cluster in this directory instead, for `dev up`
-    #[arg(id = "dir", long, value_name = "DIR")]
-    local_directory: Option<PathBuf>,
-    /// Holds the log since the last snapshots during the restore [default: the target's directory]
+    wait: bool,
+    /// Holds the log since the last snapshots during that copy [default: the target's directory]
     #[arg(long = "scratch-dir", value_name = "DIR")]
     scratch_directory: Option<PathBuf>,
     #[command(flatten)]
     output: OutputArguments,
 }
 
+#[derive(Serialize)]
+struct Outcome {
+    #[serde(flatten)]
+    summary: TransferSummary,
+    is_independent: bool,
+}
+
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { cluster, position, target, local_directory, scratch_directory, output } =
-        arguments;
-    let (source_config, start_time) = (cluster.load_config()?, Instant::now());
-    let (archive, _) = open_archive_at(&source_config, Some(position)).await?;
-    archive.check_archived(position).await?;
-    let database = RestoredDatabase::prepare(&source_config, position).await?;
-    let target_path = match local_directory {
-        Some(directory) => prepare_local_cluster(&directory, |config| {
-            config.record_format.clone_from(&source_config.record_format);
-            config.shard_count = source_config.shard_count;
-            // The new cluster gets its own certificate authority.
-            config.tls = source_config.tls.as_ref().map(|_| Default::default());
-        })?,
-        None => std::path::absolute(target.expect("clap requires --target without --dir"))?,
-    };
-    let target_config = ClusterConfig {
-        start_position: position,
-        shard_count: source_config.shard_count,
-        ..ClusterConfig::load(&target_path)?
-    };
-    let scratch_directory = scratch_directory.unwrap_or_else(|| target_path.with_file_name(""));
-    let options = build_reconstruct_options(&source_config, &scratch_directory)?;
-    let summary = restore_cluster(&archive, &target_config, options).await?;
-    if let Some(database) = database {
-        database.upload(&target_config).await?;
+    let (cluster, start_time) = (arguments.new_cluster.prepare_cluster().await?, Instant::now());
+    let NewCluster { source_config, source, config, config_path, .. } = &cluster;
+    let (position, source_url) = (config.start_position, source.get_url().to_owned());
+    let mut is_independent = arguments.wait || may_expire_soon(&cluster).await?;
+    if !is_independent {
+        let archive = link_restore(source, config).await?;
+        is_independent = archive.get_source().is_none() || !archive.can_serve_from_source();
     }
-    update_config_file(&target_path, &target_config).with_context(|| {
-        format!("cannot set start_position = {position} in {}", target_path.display())
-    })?;
-    output.print(&summary, |summary| {
-        let text = format_summary("restored", summary, start_time);
-        format!("{text}\nstart the new cluster's nodes from {}", target_path.display())
+    let summary = if is_independent {
+        let directory =
+            arguments.scratch_directory.unwrap_or_else(|| config_path.with_file_name(""));
+        restore_cluster(source, config, build_reconstruct_options(source_config, &directory)?)
+            .await?
+    } else {
+        TransferSummary { position, page_count: 0, resumed_shard_count: 0 }
+    };
+    let config_path = cluster.finish().await?;
+    arguments.output.print(&Outcome { summary, is_independent }, |_| {
+        let path = config_path.display();
+        if is_independent {
+            let text = format_summary("restored", &summary, start_time);
+            return format!("{text}\nstart the new cluster's nodes from {path}");
+        }
+        format!(
+            "restored position {position}\nstart the new cluster's nodes from {path} within a day; \
+             they need the archive at {source_url} until `status` no longer shows restore_incomplete"
+        )
     })
+}
+
+/// Returns whether the source's retention may delete the position before page servers have copied it.
+async fn may_expire_soon(cluster: &NewCluster) -> anyhow::Result<bool> {
+    let remaining_time =
+        cluster.source.find_remaining_retention(cluster.config.start_position).await?;
+    if remaining_time >= MIN_REMAINING_RETENTION {
+        return Ok(false);
+    }
+    // Without its certificates, a source that runs cannot be told from one that is gone.
+    let Ok(client) = Client::new(&cluster.source_config) else { return Ok(true) };
+    let replicas = client.with_timeout(SOURCE_TIMEOUT).get_cluster_status().await.log_replicas;
+    Ok(replicas.iter().any(|replica| replica.status.is_some()))
 }

@@ -9,6 +9,7 @@ use surgepage_format::{PAGE_SIZE, Page, RecordFormat, compute_checksum, mix_bits
 
 const PAGE_COUNT: u32 = 2000;
 
+#[derive(Clone)]
 pub struct PageHistory {
     pages: Vec<Page>,
     checksums: Vec<BTreeMap<Position, u32>>,

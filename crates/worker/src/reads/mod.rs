@@ -158,6 +158,9 @@ impl ReadQueue {
         request: Request,
         wait_timeout: Duration,
     ) -> Result<(), ServiceError> {
+        if state.defers_to_archive() && request.is_from_client() {
+            return Err(ServiceError::not_loaded(SHARD_NOT_LOADED_REASON));
+        }
         state.check_readiness(request.arrival_time)?;
         state.check_epoch(request.epoch)?;
         let received = state.get_received_position();

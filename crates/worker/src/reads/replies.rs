@@ -181,7 +181,7 @@ pub(super) fn convert_read_error(
         ReadError::NotYetReceived { received } => {
             ServiceError::NotYetReceived { requested, received }
         }
-        ReadError::TooOld { oldest_readable } if requested >= horizon => ServiceError::unavailable(
+        ReadError::TooOld { oldest_readable } if requested >= horizon => ServiceError::not_loaded(
             format!("this copy's history starts at position {oldest_readable}, after {requested}"),
         ),
         ReadError::TooOld { oldest_readable } => {
@@ -189,7 +189,7 @@ pub(super) fn convert_read_error(
         }
         ReadError::Unreadable => ServiceError::unavailable(error),
         ReadError::ShardAbsent | ReadError::ShardLoading => {
-            ServiceError::unavailable(SHARD_NOT_LOADED_REASON)
+            ServiceError::not_loaded(SHARD_NOT_LOADED_REASON)
         }
         ReadError::Damaged | ReadError::RedoFailed => ServiceError::corrupt(error),
     }

@@ -85,6 +85,15 @@ impl Request {
         Ok(Some(Self::new(id, position, epoch, target, now)))
     }
 
+    /// Returns whether it is an application's, and not part of a copy.
+    pub fn is_from_client(&self) -> bool {
+        matches!(
+            self.target,
+            Target::Pages { kind: ReadKind::Client, .. }
+                | Target::Metadata(MetadataQuery::FileSize { .. })
+        )
+    }
+
     /// Returns the request's weight in the queues' limits. A metadata query counts as one page.
     pub fn get_page_count(&self) -> usize {
         match &self.target {

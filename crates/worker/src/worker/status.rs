@@ -123,6 +123,7 @@ impl<H: Host> Worker<H> {
             // The leader does not track a worker without shards, which cannot be behind.
             is_in_sync: state.log.progress.is_in_sync
                 || (state.is_serving() && state.assignment.shards.held.is_empty()),
+            defers_to_archive: state.defers_to_archive(),
             ready_shard_count: state.assignment.get_ready_count(),
             loading_shard_count: state.assignment.loading_count,
             // A store without shards skips ahead, which is not lag.

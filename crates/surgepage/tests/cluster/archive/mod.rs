@@ -1,5 +1,6 @@
 //! Trimming behind the archive, rebuilding from it, outages, and import, export and restore.
 
+mod branches;
 mod commands;
 mod late_segments;
 mod old_positions;

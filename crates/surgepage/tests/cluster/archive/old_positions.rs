@@ -65,6 +65,10 @@ async fn old_positions_are_read_from_the_index_by_either_copy() {
         history.assert_pages_match(&client, position).await;
     }
     assert_eq!(client.get_file_size(FileId(1), first_end).await.unwrap(), first_size);
+    cluster.start_and_wait().await;
+    cluster.pause(PAGE_SERVERS[1]);
+    history.assert_pages_match(&client, first_end).await;
+    assert_eq!(client.get_file_size(FileId(1), first_end).await.unwrap(), first_size);
 }
 
 #[tokio::test]

@@ -110,6 +110,9 @@ impl ShardLoader {
     /// Cancels a load of shards that the worker no longer holds.
     pub fn handle_new_map(&mut self, state: &mut SharedState) {
         self.sources.retry_all_peers();
+        if state.store.list_shards().0.is_empty() {
+            pause_log_if_empty(state);
+        }
         let held = &state.assignment.shards.held;
         let is_obsolete = |shard: &ShardId| {
             !held.contains(shard)
@@ -241,6 +244,7 @@ impl ShardLoader {
             Phase::CheckingArchive(call) => {
                 let Some(result) = call.take_result() else { return Ok(Progress::Blocked) };
                 let (oldest, archive_end) = result?.into_inner();
+                state.assignment.is_loaded_from_archive = state.assignment.get_ready_count() == 0;
                 // An empty store replays its history from the log, so it need not wait for the archive.
                 let (horizon, shard_count) = (self.leader.horizon.max(oldest), self.shards.len());
                 let position = start_load(
@@ -447,5 +451,6 @@ fn end_load(state: &mut SharedState, copied_shards: &[(ShardId, Position)]) -> P
 
 /// A store without shards keeps its position, from which the next load may start.
 fn pause_log_if_empty(state: &mut SharedState) {
-    state.log.is_paused = state.store.list_shards().0.is_empty();
+    state.log.is_paused =
+        state.store.list_shards().0.is_empty() && !state.assignment.shards.is_deferred;
 }

@@ -1,0 +1,96 @@
+//! Branches, and restores that serve before their pages are copied.
+
+use std::fs;
+
+use surgepage_archive::Archive;
+use surgepage_client::{Client, ClusterConfig, FileId};
+use surgepage_local_cluster::ClusterLayout;
+
+use super::{PAGE_SERVERS, shorten_intervals, start_with_history, wait_until_archived};
+use crate::harness::{TestCluster, wait_until};
+use crate::page_history::PageHistory;
+
+/// Runs `command`, which creates a cluster of 5 shards at the end of `history`.
+fn create_target(source: &TestCluster, history: &PageHistory, command: &[&str]) -> TestCluster {
+    let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };
+    let mut target = TestCluster::create(layout, shorten_intervals);
+    let (position, path) = (history.end.to_string(), target.get_config_path());
+    let options =
+        ["--position", &position, "--shard-count", "5", "--target", path.to_str().unwrap()];
+    source.run_command(&[command, &options].concat()).expect_success();
+    let config = ClusterConfig::load(&path).unwrap();
+    target.update_config(|stale| *stale = config).unwrap();
+    target
+}
+
+async fn count_stored_pages(client: &Client) -> u64 {
+    let servers = client.get_cluster_status().await.page_servers;
+    let workers =
+        servers.iter().flat_map(|server| &server.status).flat_map(|status| &status.workers);
+    workers.map(|worker| worker.stored_page_count).sum()
+}
+
+/// Appends to `history`, and reads its end, which is not archived yet, and an earlier position.
+async fn append_and_compare(client: &Client, history: &mut PageHistory, byte_count: u64) {
+    let start = history.end;
+    history.append_records(&client.open_writer().await.unwrap(), byte_count).await;
+    for position in [history.end, start + byte_count / 2, start] {
+        history.assert_pages_match(client, position).await;
+    }
+}
+
+#[tokio::test]
+async fn branch_takes_its_own_writes_and_loads_its_pages_only_when_detached() {
+    let (parent, mut parent_history) = start_with_history(3 << 20).await;
+    let (branch, mut history) =
+        (create_target(&parent, &parent_history, &["branch", "create"]), parent_history.clone());
+    branch.start_and_wait().await;
+    let (parent_client, client) = (parent.connect(), branch.connect());
+    append_and_compare(&parent_client, &mut parent_history, 700_000).await;
+    append_and_compare(&client, &mut history, 1 << 20).await;
+    branch.kill_all();
+    branch.start_and_wait().await;
+    branch.kill(PAGE_SERVERS[0]);
+    append_and_compare(&client, &mut history, 50_000).await;
+    branch.start_and_wait().await;
+    let size = parent_client.get_file_size(FileId(1), parent_history.end).await.unwrap();
+    assert_eq!(client.get_file_size(FileId(1), history.end).await.unwrap(), size);
+    assert_eq!(count_stored_pages(&client).await, 0);
+    let list_branches = || parent.run_command(&["branch", "list", "--json"]).expect_json();
+    assert_eq!(list_branches()[0]["id"], branch.get_config().cluster_id.to_string());
+    branch.run_command(&["branch", "delete"]).expect_error(1, "is running");
+
+    branch.run_command(&["branch", "detach"]).expect_success();
+    assert_eq!(list_branches(), serde_json::json!([]));
+    parent_history.assert_pages_match(&parent_client, parent_history.end).await;
+    drop(parent);
+    append_and_compare(&client, &mut history, 50_000).await;
+    wait_until("the stores are loaded", async || {
+        (count_stored_pages(&client).await > 0).then_some(())
+    })
+    .await;
+    branch.start_and_wait().await;
+    append_and_compare(&client, &mut history, 50_000).await;
+}
+
+#[tokio::test]
+async fn restore_of_a_dead_source_serves_at_once_and_becomes_independent() {
+    let (source, mut history) = start_with_history(3 << 20).await;
+    source.kill_all();
+    let restored = create_target(&source, &history, &["restore"]);
+    assert!(!restored.directory.path().join("archive/manifests").exists());
+    restored.start_all().unwrap();
+    let client = restored.connect();
+    append_and_compare(&client, &mut history, 200_000).await;
+    wait_until("the restore is independent", async || {
+        let archive = Archive::open(restored.get_config()).await.unwrap();
+        let has_problem = !client.get_cluster_status().await.problems.is_empty();
+        (archive.get_source().is_none() && !has_problem).then_some(())
+    })
+    .await;
+    fs::remove_dir_all(source.directory.path().join("archive")).unwrap();
+    wait_until_archived(&client, history.end).await;
+    PAGE_SERVERS.into_iter().for_each(|node| restored.wipe(node).unwrap());
+    restored.start_all().unwrap();
+    append_and_compare(&client, &mut history, 200_000).await;
+}
