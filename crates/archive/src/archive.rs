@@ -76,7 +76,8 @@ impl Archive {
         let mut archive = Self::connect(config, false).await?.load_identity().await?;
         let Some(source) = &archive.identity.import_source else { return Ok(archive) };
         // The second marker is written before the first is deleted.
-        let is_linked = archive.identity.source.is_some() && archive.has_marker(SOURCE_LINKED_PATH).await?;
+        let is_linked =
+            archive.identity.source.is_some() && archive.has_marker(SOURCE_LINKED_PATH).await?;
         let is_complete = archive.is_import_complete().await?;
         if !is_complete && !is_linked {
             return Err(ArchiveError::Invalid(format!(

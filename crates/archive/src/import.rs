@@ -95,7 +95,8 @@ impl Archive {
     /// Returns whether a log replica has used the archive.
     pub async fn has_started(&self) -> Result<bool, ArchiveError> {
         let directory = OWNER_DIRECTORY.into();
-        let (owners, log_end) = tokio::try_join!(self.list_directory(&directory), self.find_last_segment_end())?;
+        let (owners, log_end) =
+            tokio::try_join!(self.list_directory(&directory), self.find_last_segment_end())?;
         Ok(!owners.is_empty() || log_end > self.identity.start_position)
     }
 }
@@ -111,7 +112,7 @@ pub(crate) async fn start_import(
     let is_complete = archive.is_import_complete().await?;
     // Repeating the import is how a started cluster's lost completion mark is replaced.
     let contents =
- archive.identity.import_source.as_deref().filter(|_| !(has_started && is_complete));
+        archive.identity.import_source.as_deref().filter(|_| !(has_started && is_complete));
     if contents != Some(&description) {
         return Err(ArchiveError::Invalid(format!(
             "cannot load {description}: the archive at {} already holds {}; only an empty \

@@ -155,7 +155,9 @@ impl Archive {
     pub(crate) async fn check_unused(self) -> Result<Self, ArchiveError> {
         if self.has_started().await? {
             let url = self.config.url;
-            return Err(ArchiveError::Invalid(format!("the archive at {url} already holds a started cluster")));
+            return Err(ArchiveError::Invalid(format!(
+                "the archive at {url} already holds a started cluster"
+            )));
         }
         Ok(self)
     }

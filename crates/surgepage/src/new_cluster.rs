@@ -79,7 +79,7 @@ impl NewCluster {
     pub async fn finish(self) -> anyhow::Result<PathBuf> {
         let Self { config, config_path, database, .. } = self;
         if let Some(database) = database
- && !Archive::open(&config).await?.has_started().await?
+            && !Archive::open(&config).await?.has_started().await?
         {
             database.upload(&config).await?;
         }

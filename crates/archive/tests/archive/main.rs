@@ -13,6 +13,7 @@ mod page_reader;
 mod pages;
 mod retention;
 mod s3;
+mod scrub;
 mod shard_log;
 mod snapshot_writer;
 mod transfer;

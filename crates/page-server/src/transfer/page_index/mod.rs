@@ -1,9 +1,10 @@
-//! Builds the archive's index by page, on spare capacity.
+//! Builds the archive's index by page, and scrubs the archive, on spare capacity.
 //!
 //! Each level has one builder among the first servers of the shard map. The others take over in
 //! turn if it makes no progress. Two builders only duplicate work, so they need no lock.
 
 mod level;
+mod scrub;
 mod throttle;
 
 use std::collections::BTreeMap;
@@ -79,8 +80,9 @@ pub(crate) fn start_indexer(server: Arc<Server>) -> std::io::Result<()> {
         let ((pace_sender, pace), (pause_sender, is_paused)) =
             (watch::channel(Pace::default()), watch::channel(false));
         spawn_local(run_throttle(server.clone(), pace_sender, pause_sender));
-        let (levels, jobs, superseded_times, archive, completion) = Default::default();
         let client = server.client.create_sibling();
+        spawn_local(scrub::run_scrubber(server.clone(), client.clone(), pace.clone()));
+        let (levels, jobs, superseded_times, archive, completion) = Default::default();
         Indexer {
             server,
             client,
@@ -95,6 +97,13 @@ pub(crate) fn start_indexer(server: Arc<Server>) -> std::io::Result<()> {
         .run()
         .await
     })
+}
+
+/// Returns the index of `server` among the builders, if it is one, and their count.
+fn find_builder_index(server: &Server) -> Option<(usize, usize)> {
+    let map = server.cluster.shard_map.borrow();
+    let builders = &map.servers[..map.servers.len().min(MAX_BUILDER_COUNT)];
+    Some((builders.iter().position(|entry| entry.id == server.own_config.id)?, builders.len()))
 }
 
 impl Indexer {
@@ -128,12 +137,11 @@ impl Indexer {
 
     async fn start_due_jobs(&mut self) -> Result<(), TransferError> {
         let (server, Pace { received, is_throttled }) = (self.server.clone(), *self.pace.borrow());
-        let map = server.cluster.shard_map.borrow().clone();
-        let builders = &map.servers[..map.servers.len().min(MAX_BUILDER_COUNT)];
-        let own_index = builders.iter().position(|entry| entry.id == server.own_config.id);
         let (time, end) = self.completion.unwrap_or((Instant::now(), server.config.start_position));
         let is_idle = received <= end && time.elapsed() < IDLE_PLAN_INTERVAL;
-        let Some(own_index) = own_index.filter(|_| !is_idle && !*self.is_paused.borrow()) else {
+        let Some((own_index, builder_count)) =
+            find_builder_index(&server).filter(|_| !is_idle && !*self.is_paused.borrow())
+        else {
             return Ok(());
         };
         let archive = match self.archive.take() {
@@ -150,7 +158,7 @@ impl Indexer {
                 .min(MAX_INCOMPLETE_RUN_DELAY);
         let mut is_complete = plan.superseded_runs.is_empty();
         for index in 0..INDEX_LEVEL_COUNT {
-            let rank = (own_index + builders.len() - index % builders.len()) % builders.len();
+            let rank = (own_index + builder_count - index % builder_count) % builder_count;
             let ranges = match index {
                 0 => Vec::from_iter(plan.list_unindexed_ranges()),
                 _ => Vec::from_iter(plan.list_merge_ranges(index)),

@@ -8,7 +8,7 @@ use surgepage_client::{Client, ClientError, FileId, PageId, Position};
 use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::ServiceError;
 
-use super::{PAGE_SERVERS, shorten_intervals, wait_until_archived};
+use super::{PAGE_SERVERS, shorten_intervals, wait_for_problem, wait_until_archived};
 use crate::harness::{TestCluster, wait_until};
 use crate::page_history::PageHistory;
 
@@ -94,4 +94,32 @@ async fn position_outside_the_retention_is_too_old_and_names_a_readable_one() {
         panic!("expected too_old, got {error}");
     };
     assert!((expired + 1..=history.end).contains(&oldest_readable));
+}
+
+#[tokio::test]
+async fn scrub_reports_a_damaged_segment_until_it_is_put_back() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        shorten_intervals(config);
+        config.archive.as_mut().unwrap().retention = Duration::from_secs(1);
+    })
+    .await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    history.append_records(&client.open_writer().await.unwrap(), 20_000).await;
+    wait_until_archived(&client, history.end).await;
+    let mut segments =
+        fs::read_dir(cluster.directory.path().join("archive/log/000000000")).unwrap();
+    let path = segments.next().unwrap().unwrap().path();
+    let original = fs::read(&path).unwrap();
+    // The replicas compare only the header and the size.
+    let mut damaged = original.clone();
+    damaged[original.len() / 2] ^= 1;
+    fs::write(&path, damaged).unwrap();
+    let cause = wait_for_problem(&client, "archive_damaged").await;
+    assert!(cause.contains(path.file_name().unwrap().to_str().unwrap()), "{cause}");
+    fs::write(&path, original).unwrap();
+    wait_until("the problem has ended", async || {
+        let problems = client.get_cluster_status().await.problems;
+        problems.iter().all(|entry| entry.problem.kind != "archive_damaged").then_some(())
+    })
+    .await
 }
