@@ -64,6 +64,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Moving shards](design/control/placement.md)
 - [Repair on spare capacity](design/control/spare-capacity.md)
 - [Recovery in an overload](design/control/recovery-in-overload.md)
+- [The cost of one batch](design/control/batch-cost.md)
 
 ## The client
 

@@ -9,17 +9,12 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 |---|---|---|
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A late fence, and a stalled promotion | The log's fence takes no condition. | A conditional `open_writer`, which changes the protocol. |
-| Slow subscribers | See ../bugs/log/bug-t11rec-slow-subscribers-reset-each-other.md. | Room for them that fast subscribers do not wait for. The first fix was reverted. |
-| A new archive's lost start | See ../bugs/log/bug-new-archive-start-lost-with-replica.md. | No fix was attempted. |
 | A missing owner of 0.2.0 | The first claim takes an old recovery for a new one, and hides the later segments without an origin. | Evidence that the epoch has uploaded before, such as log that it has trimmed. |
 | The README's other rows with a test | The README gives it. | No fix was attempted. |
 | An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A position with very many entries | The store indexes a position in one step. | A step that can pause inside a position. |
-| A copy with little headroom | It catches up only with its spare capacity. | Slowing writers for a recovering copy, which another promise forbids. |
 | A truncation behind its writer's batches | No reserve holds a writer's whole window (../bugs/log/bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
 | A refused stream | The removed segment is the only proof against a diverged clone (../bugs/postgres/bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
-| A lost newest segment | The archive proves nothing about the end of the saved log, and has neither sessions nor terms. | An operator's decision, which `restore` is. |
-| Seconds of redo in one batch | Admission counts bytes, not redo. | A limit on a batch's redo for one page, which refuses batches that are valid today. |
 
 ## Open bugs without a deterministic test
 
@@ -29,7 +24,6 @@ These need a real device, a shaped link, dedicated cores or many machines, and w
 - A worker can block in `io_uring_enter` if other workers or processes take the device's tags first (`disk/src/ring.rs`). Injected disk faults do not block there.
 - With one copy down and the other's link congested, 3 and 91 reads failed in two of five runs. See ../design/control/receive-lag.md.
 - A core that can answer 136,000 reads a second answered 87,000 of 100,000 (../design/client/read-overload.md).
-- Three clusters of over 100 servers that lost 6 to 10 disks needed up to 103 s to recover (../measurements/fault-runs.md).
 
 ## Remaining cases of fixed bugs
 
