@@ -29,6 +29,8 @@ struct Scenario {
     /// That of the copy after its outage.
     copy_capacity: u64,
     scarce_resource: Option<Resource>,
+    /// How long its long chains must stop writers once it serves.
+    chain_millis: u64,
     /// How long the simulation continues after the outage.
     timeout_millis: u64,
 }
@@ -40,6 +42,7 @@ const OVERLOAD: Scenario = Scenario {
     is_pause: false,
     copy_capacity: CAPACITY,
     scarce_resource: None,
+    chain_millis: 0,
     timeout_millis: 60_000,
 };
 
@@ -71,6 +74,7 @@ fn run_scenario(scenario: Scenario) -> Outcome {
     let mut copies: [CopyModel; 2] = Default::default();
     let (mut outage_end_position, mut last_absence) = (saved, (outage.end, saved));
     let (end_millis, mut queued_count) = (outage.end + scenario.timeout_millis, 0);
+    let mut chain_millis = scenario.chain_millis;
     for millis in (0..=end_millis).step_by(STEP_MILLIS as usize) {
         let now = Duration::from_millis(millis);
         for (index, copy) in copies.iter_mut().enumerate() {
@@ -89,7 +93,13 @@ fn run_scenario(scenario: Scenario) -> Outcome {
                 copy.applied = copy.replayed;
             }
             copy.is_serving |= received == saved;
-            copy.busy_time += Duration::from_micros(1000 * byte_count / capacity);
+            let has_chains = has_failed && copy.is_serving && chain_millis > 0;
+            if has_chains && limiter.is_in_sync(workers[index]) {
+                chain_millis -= STEP_MILLIS;
+            }
+            let busy_micros =
+                if has_chains { 1000 * STEP_MILLIS } else { 1000 * byte_count / capacity };
+            copy.busy_time += Duration::from_micros(busy_micros);
             copy.cpu.add_sample(now, copy.busy_time);
             let limit = ResourceLimit {
                 resource: Resource::ApplyLag,
@@ -97,12 +107,17 @@ fn run_scenario(scenario: Scenario) -> Outcome {
                 window_bytes: bound,
             };
             if millis % 20 == 0 {
+                let chain_limit = ResourceLimit {
+                    resource: Resource::PageChain,
+                    position_limit: received,
+                    ..limit
+                };
                 let report = ReportProgress {
                     worker: workers[index],
                     is_serving: copy.is_serving,
                     received,
                     saved,
-                    limits: vec![limit],
+                    limits: [limit].into_iter().chain(has_chains.then_some(chain_limit)).collect(),
                     scarce_resource: scenario.scarce_resource.filter(|_| has_failed),
                     cpu: Some(copy.cpu.build_condition().into()),
                     disk: Some(DiskCondition::default()),
@@ -158,6 +173,12 @@ fn copy_that_was_down_for_15_seconds_rejoins_in_30_while_writers_keep_40_percent
             check_recovery(Scenario { bound_millis, is_pause, ..OVERLOAD }, 30_000, 400);
         }
     }
+}
+
+#[test]
+fn copy_whose_long_chains_stop_writers_after_its_recovery_is_not_excluded_for_good() {
+    check_recovery(Scenario { chain_millis: 4000, bound_millis: 1500, ..OVERLOAD }, 30_000, 400);
+    check_recovery(Scenario { chain_millis: 9000, bound_millis: 1500, ..OVERLOAD }, 50_000, 400);
 }
 
 #[test]

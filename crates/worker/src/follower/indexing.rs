@@ -11,6 +11,7 @@ use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_en
 
 use super::source::SourceError;
 use crate::host::Host;
+use crate::readiness::Readiness;
 use crate::state::SharedState;
 
 /// How long indexing runs before reads get a turn.
@@ -133,7 +134,11 @@ impl Indexer {
         self.catch_up_burst_bytes += step.entries.len();
         let own_share = step.entries.len() as f64 / end.bytes_since(start).max(1) as f64;
         if state.log.saved.bytes_since(end) as f64 * own_share < MAX_CATCH_UP_BURST_BYTES as f64 {
-            (self.catch_up_burst_bytes, self.catch_up_burst_cost) = Default::default();
+            self.catch_up_burst_bytes = 0;
+            // The last 2 MiB can hold seconds of redo, for which the first reads would wait.
+            if state.readiness != Readiness::CatchingUp {
+                self.catch_up_burst_cost = Duration::ZERO;
+            }
         }
         Ok(())
     }

@@ -79,7 +79,7 @@ impl InSyncSet {
     }
 
     /// Starts or ends the exclusion of the sender of `report`. Returns whether it may be in the set,
-    /// or `None` if no exclusion decides that.
+    /// or `None` if no exclusion decides that. `has_recovered` tells whether it has caught up in an overload.
     pub(super) fn update_exclusion(
         &mut self,
         now: Duration,
@@ -87,6 +87,7 @@ impl InSyncSet {
         index: usize,
         report: &ReportProgress,
         limits: &[ResourceLimit],
+        has_recovered: bool,
     ) -> Option<bool> {
         let latest_report = &mut self.workers[index].report;
         (latest_report.disk, latest_report.cpu) = (report.disk, report.cpu.as_deref().copied());
@@ -116,7 +117,7 @@ impl InSyncSet {
                 Some((now + OVERLOAD_HOLD_DURATION, disk));
             true
         } else {
-            self.has_headroom_to_join(next_append.start, limits)
+            has_recovered || self.has_headroom_to_join(next_append.start, limits)
         };
         Some(may_rejoin)
     }

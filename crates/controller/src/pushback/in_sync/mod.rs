@@ -33,8 +33,8 @@ use super::reported_limits::{Shortages, widen_limit};
 const MIN_REJOIN_HEADROOM: f64 = 0.25;
 
 /// A copy that has slowed writers is not compared with the others for this long, since that has left
-/// their CPUs and disks idle.
-const RECOVERY_HOLD_DURATION: Duration = Duration::from_secs(3);
+/// their CPUs and disks idle, and its long chains may do so for some seconds more.
+const RECOVERY_HOLD_DURATION: Duration = Duration::from_secs(8);
 
 /// It is small, since commits wait while all of them are scanned or moved.
 #[derive(Debug)]
@@ -264,16 +264,18 @@ impl InSyncSet {
             previous_report.recovery_hold_time = now + RECOVERY_HOLD_DURATION;
         }
         let has_caught_up = find_recovered_position(report) >= previous_report.saved.min(saved);
-        let eligibility = self.update_exclusion(now, next_append, index, report, &all_limits);
+        // Its long chains would last as long as the overload, unless they limit writers.
+        let has_recovered = has_caught_up
+            && (is_pacing || self.recovery.is_overloaded())
+            && (all_limits.iter().filter(|limit| limit.resource != Resource::PageChain))
+                .all(|limit| get_headroom(limit, saved) >= MIN_REJOIN_HEADROOM);
+        let eligibility =
+            self.update_exclusion(now, next_append, index, report, &all_limits, has_recovered);
         let state = &self.workers[index];
         let is_eligible = if let Some(is_eligible) = eligibility {
             is_eligible
-        } else if is_pacing || (has_caught_up && !state.is_in_sync && self.recovery.is_overloaded())
-        {
-            // Its long chains would last as long as the overload, unless they limit writers.
-            let mut limits =
-                all_limits.iter().filter(|limit| limit.resource != Resource::PageChain);
-            has_caught_up && limits.all(|limit| get_headroom(limit, saved) >= MIN_REJOIN_HEADROOM)
+        } else if is_pacing || has_recovered {
+            has_recovered
         } else if state.is_silent || (state.report.was_throttling && !state.is_in_sync) {
             // A short absence must not cost the slowest copy its membership during an overload.
             // Outside the set it would only lose more headroom.
