@@ -13,12 +13,15 @@ use crate::planted_bug::PlantedBug;
 /// Older truncations are forgotten, with every change before them.
 const MAX_TRUNCATION_COUNT: usize = 256;
 
-/// A bucket is one cache line: four pairs of a hash and a position, newest first.
-const PAIR_COUNT: usize = 4;
-const BUCKET_WORDS: usize = 2 * PAIR_COUNT;
+/// A bucket is one cache line with the newest changes of eight pages, newest first. Each word has
+/// the position's distance from `base` above the low bits of the page's hash.
+const BUCKET_WORDS: usize = 8;
 const BUCKET_BYTES: usize = 8 * BUCKET_WORDS;
+const TAG_BITS: u32 = 24;
+const TAG_MASK: u64 = (1 << TAG_BITS) - 1;
+const MAX_DISTANCE: u64 = u64::MAX >> TAG_BITS;
 
-/// The hash of a page id. Two pages with the same one count as one page.
+/// The hash of a page id. A collision can only make a page count as changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PageHash(pub u64);
 
@@ -47,6 +50,8 @@ pub struct ChangeTable {
     first_word_index: usize,
     bucket_count: usize,
     start: Position,
+    /// It is at most `start`.
+    base: Position,
     /// Oldest first.
     truncations: VecDeque<(Position, Truncation)>,
 }
@@ -57,7 +62,14 @@ impl ChangeTable {
         let bucket_count = byte_count.div_ceil(BUCKET_BYTES).max(1);
         let words = vec![0; (bucket_count + 1) * BUCKET_WORDS];
         let first_word_index = words.as_ptr().addr().wrapping_neg() % BUCKET_BYTES / 8;
-        Self { words, first_word_index, bucket_count, start, truncations: VecDeque::new() }
+        Self {
+            words,
+            first_word_index,
+            bucket_count,
+            start,
+            base: start,
+            truncations: VecDeque::new(),
+        }
     }
 
     /// Returns the position up to which the table knows nothing.
@@ -81,14 +93,25 @@ impl ChangeTable {
     /// Adds a record of the page `hash`.
     #[inline]
     pub fn add_record(&mut self, hash: PageHash, position: Position) {
-        let index = self.locate_bucket(hash);
-        let mut pair = [hash.0, position.0];
-        for slot in self.words[index..index + BUCKET_WORDS].as_chunks_mut::<2>().0 {
-            pair = std::mem::replace(slot, pair);
-            if pair[0] == hash.0 {
+        if position.bytes_since(self.base) > MAX_DISTANCE {
+            self.advance_base(Position(position.0 - MAX_DISTANCE / 2));
+        }
+        let (index, tag) = (self.locate_bucket(hash), hash.0 & TAG_MASK);
+        let mut word = position.bytes_since(self.base) << TAG_BITS | tag;
+        for slot in &mut self.words[index..index + BUCKET_WORDS] {
+            word = std::mem::replace(slot, word);
+            if word & TAG_MASK == tag {
                 break;
             }
         }
+    }
+
+    /// Forgets the changes up to `base`. That happens once in 550 GB of log.
+    #[cold]
+    fn advance_base(&mut self, base: Position) {
+        let offset = base.bytes_since(self.base).saturating_mul(1 << TAG_BITS);
+        self.words.iter_mut().for_each(|word| *word = word.saturating_sub(offset));
+        (self.base, self.start) = (base, self.start.max(base));
     }
 
     /// Adds a truncation.
@@ -98,7 +121,8 @@ impl ChangeTable {
         }
         self.truncations.push_back((position, truncation));
         if self.truncations.len() > MAX_TRUNCATION_COUNT {
-            self.start = self.truncations.pop_front().map_or(self.start, |(position, _)| position);
+            let forgotten = self.truncations.pop_front().map(|(position, _)| position);
+            self.start = self.start.max(forgotten.unwrap_or_default());
         }
     }
 
@@ -116,10 +140,10 @@ impl ChangeTable {
     pub fn check_records(&self, hash: PageHash, position: Position) -> PageStatus {
         let index = self.locate_bucket(hash);
         let has_all_changes = position >= self.start;
-        for &[slot_hash, end] in self.words[index..index + BUCKET_WORDS].as_chunks::<2>().0 {
-            if end <= position.0 {
+        for word in &self.words[index..index + BUCKET_WORDS] {
+            if word >> TAG_BITS <= position.bytes_since(self.base) {
                 return if has_all_changes { PageStatus::Unchanged } else { PageStatus::Unknown };
-            } else if slot_hash == hash.0 {
+            } else if (word ^ hash.0) & TAG_MASK == 0 {
                 return PageStatus::Changed;
             }
         }
@@ -138,6 +162,21 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    #[test]
+    fn changes_outlast_an_advance_of_the_base() {
+        let mut table = ChangeTable::new(Position(10), 64);
+        let ends = [20, MAX_DISTANCE, MAX_DISTANCE + 11, 1 << 62].map(Position);
+        for (block, end) in (0..).zip(ends) {
+            table.add_record(PageHash::new(PageId::new(1, block)), end);
+            for (block, last_change) in (0..=block).zip(ends) {
+                let page_id = PageId::new(1, block);
+                assert!(!table.is_unchanged(page_id, Position(last_change.0 - 1)));
+                assert!(table.is_unchanged(page_id, last_change.max(table.get_start())));
+            }
+            assert!(table.get_start() <= Position(10).max(Position(end.0.saturating_sub(1 << 38))));
+        }
+    }
 
     #[test]
     fn table_never_hides_a_change_and_is_exact_while_it_has_room() {

@@ -15,7 +15,7 @@ use surgepage_client::{CacheStatistics, Client, ClientError, ClusterConfig, Page
 use tokio::task::JoinSet;
 
 const RECORD_BYTES: usize = 130;
-const TICK_INTERVAL: Duration = Duration::from_millis(2);
+const TICK_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_CALLS_IN_FLIGHT: usize = 4096;
 
 #[derive(Clone, Parser)]

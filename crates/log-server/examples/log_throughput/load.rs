@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use surgepage_client::{AppendCondition, Client};
+use surgepage_client::{AppendCondition, Client, ClientError, ServiceError};
 use surgepage_config::ClusterConfig;
 use surgepage_format::native::{Operation, RECORD_HEADER_BYTES, encode_record};
 use surgepage_format::{PageId, Position, mix_bits};
@@ -27,6 +27,7 @@ pub struct Commit {
 #[derive(Default)]
 pub struct WriterResult {
     pub digest: u64,
+    pub conflict_count: u64,
     pub commits: Vec<Commit>,
 }
 
@@ -101,7 +102,13 @@ pub async fn run_writer(
     let collect_results = async {
         let mut result = WriterResult::default();
         while let Some((append, send_time, blocks, _permit)) = pending_receiver.recv().await {
-            let (appended, time) = (append.await?, Instant::now());
+            let (appended, time) = match append.await {
+                Err(ClientError::Service(ServiceError::Conflict(_))) => {
+                    result.conflict_count += 1;
+                    continue;
+                }
+                appended => (appended?, Instant::now()),
+            };
             acknowledged_end.store(appended.end.0, Relaxed);
             if send_time >= start_time {
                 result.commits.push(Commit { end: appended.end, time, latency: time - send_time });

@@ -206,6 +206,9 @@ async fn run_load(
         commits.len() as f64 / seconds,
         (frame_count / received.len()) as f64 / seconds
     );
+    if options.conditional {
+        println!("conflicts: {}", written.iter().map(|result| result.conflict_count).sum::<u64>());
+    }
     print_percentiles("commit", commits.iter().map(|commit| commit.latency).collect());
     let delivery_delays = commits.iter().zip(received.iter().cycle()).map(|(commit, result)| {
         let frame_index = result.frames.partition_point(|(end, _)| *end < commit.end);
