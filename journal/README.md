@@ -23,6 +23,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A standby log source](design/log/standby-source.md)
 - [New replicated state, and the lag bound across elections](design/log/replicated-annotations.md)
 - [The shard map of 4,000 workers](design/log/large-shard-maps.md)
+- [Conditional commits](design/log/conditional-commits.md)
 - [Bulk writers, caps and what clients see](design/log/bulk-writers.md)
 
 ## The store and its worker
@@ -73,6 +74,9 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [The client's CPU time for a lone read](design/client/client-cpu.md)
 - [Why the hedge delay stays at 1.5 ms or more](design/client/hedge-delay.md)
 - [Balancing reads by replay pressure](design/client/read-balancing.md)
+- [Transactions](design/client/transactions.md)
+- [The exact page cache and its feed](design/client/page-cache.md)
+- [Clients for C and asyncio](design/client/c-and-asyncio.md)
 - [Reads beyond capacity](design/client/read-overload.md)
 - [The epoch lease, and how addresses spread](design/client/epoch-lease-and-address-discovery.md)
 - [A client stays in its epoch until the program accepts the next](design/client/accepted-epoch.md)

@@ -22,13 +22,17 @@ no effect. Transactions use it to check reads.
 
 ## The table of last changes
 
-| Option, at 2.7 million records a second | Needless refusals for each page, 2 ms after its read | For a batch of 500 pages |
-|---|---|---|
-| 32 MiB of maxima without tags | 0.13% (calculated) | 48% |
-| **32 MiB of 64-byte buckets, each with the four newest (hash, position) pairs** | Below 10^-9 (calculated) | Below 10^-6 |
+The calculated chance of a needless refusal for each page, with 32 MiB, by the number of other pages that changed since its read:
 
-A page that is not in its bucket has changed no later than the bucket's oldest pair. A needless refusal thus takes four other pages in
-one of 524,288 buckets: 0.2% for each page after 100 ms of the burst, and 76% after a second.
+| Option | 5,400 (2 ms of the burst) | 400,000 | 1 million | 2.7 million |
+|---|---|---|---|---|
+| Maxima without tags | 0.13%, so 48% for a batch of 500 pages | 9% | 21% | 47% |
+| 64-byte buckets with the four newest (hash, position) pairs | 10^-9 | 0.8% | 13% | 76% |
+| **Buckets of eight words, each a 24-bit tag and a 40-bit distance** | 10^-9 | 10^-6 | 0.08% | 15% |
+
+A page that is not in its bucket has changed no later than the bucket's oldest entry. I first built four pairs, having sized them for a 2 ms
+window. An overloaded log proved that wrong: 48 writers with full windows were 50 MB behind, and all three runs met needless conflicts. The distance needs a pass over the table
+once in 550 GB.
 The client's cache uses the same table to guard its fills.
 
 The leader builds the table at the first condition of its term, from the entries in memory, and frees it after a minute without one. It

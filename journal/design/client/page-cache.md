@@ -1,0 +1,36 @@
+# The exact page cache and its feed
+
+## Problem
+
+An engine that cached pages had to subscribe to the whole log, decode its records, and get the races right: 48 x 350 MB/s in the burst.
+
+## The feed
+
+| Option | Cost for each client |
+|---|---|
+| Page id and position of each record | 28 of 130 bytes; the ids alone are 15% |
+| Page servers track what each client caches | Few bytes, but a client needs progress from every worker before it may use a position, and each worker keeps state for each client |
+| **Variable-length distances and blocks, with the current file and 256 recent ones implied** | 5.1-5.2% of the log, measured with frame headers, on 100,000 pages of one file |
+
+Files with random 128-bit ids cost 20 bytes at their first use in a frame, so a log that changes another such file with most records exceeds a tenth.
+
+The changes of a frame are one ordinary entry. So the [tree of subscribers](../log/feeds.md) forwards them unchanged, and the replicas send the feed twice. I had planned four
+page servers as relays, but read nodes needed the tree anyway. A replica of 0.2.0 ignores `page_ids_only`, so the frames carry a marker.
+
+## The cache
+
+An entry has a range: from the last change that the page server stated, to the next change that the feed shows. An open entry is valid up to the feed's end, or its own read's position.
+Closed entries stay until eviction, since they serve older positions.
+
+- **A fill that races with the feed.** Registering reads in flight misses a change that arrived before the read began, which is common for a read at an older position. So the cache keeps the
+  leader's table of recent changes, and a fill is open only if that shows no change after its position. What the table forgets closes the entry.
+- **A feed behind the reader.** A client's own commit arrives before the feed has it. A read of a cached page waits up to 1 ms, or 2 ms with the timer. After a timeout, no read waits for 100 ms.
+- **Another history.** The cache belongs to one history key, which each read and each frame must have. A hit needs the same epoch lease as a read.
+- **The last change** comes from the store's reconstruction, rounded up to the shard's oldest readable position. The simulator checks the page at that position too.
+  It needs a new frame kind, which the client sends only once `cluster_version` is 3.
+
+A client's own writes are not applied to its cache: only native records could be.
+
+## Measurements
+
+`measure_caches.rs` checks every read against the acknowledged records.
