@@ -29,6 +29,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit on one attempt to subscribe, which takes up to five round trips.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long an attempt runs before one at the next replica joins it.
+const ATTEMPT_HEDGE_DELAY: Duration = Duration::from_millis(250);
+
 type ConnectionAttempt = JoinSet<Result<(Connection, Lineage), TransportError>>;
 
 /// One batch of the saved log, as its writer appended it.
@@ -75,7 +78,7 @@ pub struct Subscription {
     feed_member: Option<FeedMember>,
     /// It replaces `connection` while the buffer of `feed_member` has the next frame.
     feed_cursor: Option<FrameCursor>,
-    /// The attempts to subscribe, by replica index. One that exceeds [`SILENCE_TIMEOUT`] continues
+    /// The attempts to subscribe, by replica index. One that exceeds [`ATTEMPT_HEDGE_DELAY`] continues
     /// beside the next replica's. Like the next two fields, they outlast a cancelled read.
     connection_attempts: BTreeMap<usize, ConnectionAttempt>,
     /// When the replica counts as silent, unless the connection's buffered bytes have changed.
@@ -277,14 +280,22 @@ impl Subscription {
 
     /// Returns the result of the first attempt that ends, and sets `replica_index` to its replica.
     async fn open_connection(&mut self) -> Result<Connection, TransportError> {
-        if !self.connection_attempts.contains_key(&self.replica_index) {
-            self.start_attempt();
-        }
-        let attempts = self.connection_attempts.iter_mut().map(|(&index, attempt)| {
-            Box::pin(async move { (index, attempt.join_next().await.expect("it has one task")) })
-        });
         let result;
-        (self.replica_index, result) = select_all(attempts).await.0;
+        (self.replica_index, result) = loop {
+            if !self.connection_attempts.contains_key(&self.replica_index) {
+                self.start_attempt();
+            }
+            let attempts = self.connection_attempts.iter_mut().map(|(&index, attempt)| {
+                Box::pin(
+                    async move { (index, attempt.join_next().await.expect("it has one task")) },
+                )
+            });
+            if let Ok((first, ..)) = timeout(ATTEMPT_HEDGE_DELAY, select_all(attempts)).await {
+                break first;
+            }
+            let replica_count = self.client.shared.log_service.replicas.len();
+            self.replica_index = (self.replica_index + 1) % replica_count;
+        };
         self.connection_attempts.remove(&self.replica_index);
         let (connection, lineage) = result.map_err(ServiceError::unavailable)??;
         self.lineage = lineage.into();
