@@ -61,6 +61,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
             json!({"id": 1, "state": state, "resignation": {"writer": 1, "has_crashed": true}})
         }
         "list_nodes" => json!({}),
+        "join_feed" => json!({"feed": 1, "member": 1, "failed_parent": 2}),
         "switchover" => json!({"name": "a", "replaced_writer": 1}),
         "set_hot_pages" => json!({"writer": 1, "value": "a"}),
         "fetch_entry" => json!({"index": 1}),
