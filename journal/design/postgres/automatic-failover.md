@@ -43,5 +43,53 @@ keep them current, but a background worker holds no relation lock there, and rep
 - The simulator detects a fence without a condition, and a clock that counts leaderless time, as planted bugs.
 - With one log replica paused, a node that had just started served no page for 3 s, because each of its page threads waited 1 s for that replica in turn. A switchover to it took 2.1-3.1 s.
   Each new subscription also chose that replica with a chance of a third, and then waited 2 s. Together they probably explain the takeovers of up to 17 s in
-  [an earlier test](../../reviews/postgres-metadata-test.md).
+  [an earlier test](../../reviews/postgres-metadata-test.md). The threads now connect at once, and a subscription asks a second replica after 250 ms. The two were not measured separately.
 - Two slow pauses, of 5.1 and 6.2 s, were the harness: its driver held Python's lock while it connected.
+
+## Measurements
+
+All are of a test build on one 32-core machine with a load average of 50-105 from other work, with three log replicas, two page servers and directories in memory.
+A mock S3 service delayed or withheld its replies. Each node reached the log through its own proxy, whose pause was the partition.
+
+**Seconds from the last commit on the old primary to the first on the new one.** Three clients with libpq's multi-host string recorded them beside pgbench at 200 tps.
+They used `connect_timeout=1` and gave up a statement after 1 s. No acknowledged commit was missing, and none had an LSN before an earlier acknowledged one.
+
+| Nodes | Archive | Kill | Pause | Partition | Switchover |
+|---|---|---|---|---|---|
+| 3 | No delay | 3.71, 3.71 | 4.25, 6.19\* | 3.56, 3.64 | 0.40, 0.48 |
+| 3 | 150 ms a request | 3.84, 3.93 | 4.20-4.22 | Not run | 0.35-0.45 |
+| 3 | Silent | 3.41, 3.63 | 4.19, 5.10\* | 3.36, 3.48 | 0.27, 0.37 |
+| 3 | No delay, one log replica paused | 3.37, 3.42 | 4.17-4.29 | Not run | 0.30-0.51 |
+| 48 | No delay | 3.78 | 4.03 | 3.60 | 0.52 |
+| 48 | 150 ms a request | 3.94 | 5.00 | 4.10 | 0.54 |
+| 48 | Silent | 3.56 | 4.96 | 3.50 | 0.34 |
+| 3, through the shipped HAProxy configuration | A directory | 3.51 | 3.65 | 3.63 | 1.17 |
+
+\* With the harness's lock, above. The goals were 5 s, and 1 s for a switchover. The floor is the timeout of 3 s, and the rest is a report, a promotion of about 0.4 s and a
+reconnection. After a pause, each attempt of a client also spends its `connect_timeout` on the frozen node, which makes 5.2 s with the 2 s that libpq 15 has as its minimum. With 48 nodes two pauses were at the limit.
+HAProxy's switchover misses the goal, because it checks a healthy server only each second.
+
+**The new primary's rate**, as a share of the old one's last 10 s. pgbench had 8 clients on 315 MB with 32 MB of shared buffers, and the primary was killed at 0.
+
+| Workload | Old tps | Second ending at 4.5 s | Mean of 5.5-9.5 s |
+|---|---|---|---|
+| Select-only, three runs | 45,000; 23,600; 24,300 | 76%; 108%; 101% | 76%; 106%; 85% |
+| The same, with a successor that starts just before the kill | 35,000 | 9% | 20% |
+| Simple updates | 1,000 | 73% | 107% |
+| The default script on 630 MB with 64 MB, on a disk | 450 | 84% | 130% |
+
+The goal was 90% within 10 s. The first run reached only 89%. The old primary's own seconds varied by 15-50% around their mean, so these runs show the gain over a cold
+successor, but not the last tenth. The kept cache was not measured without the list.
+
+**Shortened runs.**
+
+| Goal | Run | Result |
+|---|---|---|
+| 500 failovers under faults | 48, with `--failover-after 1s`: kills, pauses of the agent or of PostgreSQL, partitions, SIGTERM and switchovers, with a killed or paused log replica and a slow or silent archive | No commit was lost or out of order, and a logical slot skipped none. The longest took 3.3 s. A third run ended early, when its harness did not restart a log replica. |
+| No false failover in 30 minutes | 165 s of 64 clients, a write cap of 10 kB/s in every other period, and 23 kills of the log's leader | None |
+| Ten minutes of a silent archive | 5 minutes: 496 rounds of `CREATE TABLE`, two checkpoints, `DROP TABLE` and logical decoding | Median 0.10 s, longest 0.49 s |
+
+## Not done
+
+- A primary that reaches the log but not the page servers, or not its clients, is not replaced.
+- A leader that changes at least every 3 s prevents a failover, and each change forgets the count of crashes.
