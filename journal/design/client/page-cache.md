@@ -34,3 +34,13 @@ A client's own writes are not applied to its cache: only native records could be
 ## Measurements
 
 `measure_caches.rs` checks every read against the acknowledged records.
+So far it has run only on saturated CPUs, at a load average of 100, where 48 clients reached 7 MB/s and 7,000 reads a second.
+
+| Goal | Two runs |
+|---|---|
+| No stale page | 0 of 106,784 |
+| A feed under a tenth of the log | 5.1-5.2% |
+| At most four feeds from the replicas | 2 in eight of nine samples, and 4 in one |
+| Reads spared | 0.2-0.4%, with reads that took 130-180 ms at p50. That says little about a machine with spare CPU. |
+
+A third run, at 35 MB/s, ended with a timeout that I did not trace. The burst itself is not measured.

@@ -56,3 +56,8 @@ commits. Reservations only cause refusals, so they need no replication. See [tra
 
 The condition follows a reserved `expected_start` in the ordinary append frame. A leader of 0.2.0 then answers `position_mismatch`, and a
 follower of 0.2.0 forwards it. With a new frame kind, both would close the connection, and the writer would retry forever.
+
+## Measurements
+
+`log_throughput --disjoint-pages`, with and without `--conditional`, compares the two rates. There is no valid result yet: on the saturated machine even the unconditional runs saved only
+164-274 MB/s of the offered 350.
