@@ -126,3 +126,14 @@ PostgreSQL 18's read streams already know the next blocks, so the library has no
 Each page reader thread first fetched the shard map on its first read. The partition test had only run on 16
 cores or fewer, and failed twice in two runs on 32, where there are four such threads: a new session's read got no answer while the log was cut off.
 Every thread now fetches the map before the node serves any page.
+
+## After images on demand
+
+These are single runs at a load average of 60 to 96 on 24 cores, with files in memory. The byte counts and profile shares hold, and the times do not.
+
+| Goal | Measured |
+|---|---|
+| Less WAL | pgbench at scale 20, with 30 MB of buffers and cache: 595 bytes a transaction, against 7,367 on stock. |
+| 0.9 of stock beyond shared buffers | Not shown. That run had 0.13, with stock's reads served from memory. Of 460 samples of backends, 222 waited for WAL, 132 for a read and 1 for a write. |
+| `'latest'` never misses, and adds under 2 ms at p99 | 0 of 4,000 reads missed, against 55-85% under `'replica'`. On one node, p50 was 1.55 ms against 0.20, and p99 9.4 against 4.8. No quiet machine was measured. |
+| Replay at 400 MB/s | 181-201 MB/s. The library and the lookups that it calls take about 45% of the startup process, so PostgreSQL's own floor is about 1.8 times that rate. |
