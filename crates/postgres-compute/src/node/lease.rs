@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surgepage_client::{Client, ClientError, LeaseId, ServiceError};
-use surgepage_format::{PageId, Position};
+use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 use surgepage_protocol::control::holders::WithHolder;
 use surgepage_protocol::control::log::{AcquireLease, GetMinimumLeaseTag};
@@ -24,24 +24,13 @@ pub struct ReaderLease {
 }
 
 impl ReaderLease {
-    /// Returns `None` for a node that `is_fixed` at a position that only the archive has.
-    pub async fn acquire(
-        client: &Client,
-        position: Position,
-        is_fixed: bool,
-    ) -> Result<Option<Self>> {
+    pub async fn acquire(client: &Client, position: Position) -> Result<Self> {
         let mut lease = Self { id: None, position };
-        let result = match lease.send_renewal(client, None).await {
-            Err(ClientError::Service(ServiceError::TooOld { .. })) if is_fixed => {
-                client.get_page(PageId::default(), position).await.map(|_| None)
-            }
-            result => result.map(|()| Some(lease)),
-        };
-        match result {
+        match lease.send_renewal(client, None).await {
             Err(ClientError::Service(ServiceError::TooOld { oldest_readable, .. })) => {
                 refuse!("LSN {} is too old: the oldest is {}", Lsn(position), Lsn(oldest_readable))
             }
-            result => Ok(result?),
+            result => Ok(result.map(|()| lease)?),
         }
     }
 

@@ -1,6 +1,5 @@
 //! `surgepage postgres`.
 
-mod commits;
 pub mod demo;
 mod end_stream;
 mod endpoint;
@@ -33,7 +32,6 @@ enum Action {
     EndStream(end_stream::Arguments),
     Start(start::Arguments),
     Promote(promote::Arguments),
-    Commits(commits::Arguments),
     Nodes(nodes::Arguments),
     Switchover(switchover::Arguments),
 }
@@ -44,7 +42,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Action::Stream(arguments) => stream::run(arguments),
         Action::EndStream(arguments) => end_stream::run(arguments),
         Action::Start(arguments) => start::run(arguments),
-        Action::Commits(arguments) => commits::run(arguments),
         Action::Promote(arguments) => promote::run(arguments),
         Action::Nodes(arguments) => nodes::run(arguments),
         Action::Switchover(arguments) => switchover::run(arguments),
