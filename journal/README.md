@@ -86,6 +86,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 
 - [Snapshots plus log](design/archive/archive.md)
 - [Origins in the names of the archive's objects](design/archive/origins.md)
+- [A page at any position: the index, restores and branches](design/archive/page-index.md)
 - [One owner for each archive](design/archive/archive-ownership.md)
 - [Rebuilding from the archive at 4,000 workers](design/archive/archive-shard-log.md)
 - [Writing a directory archive on the disk that serves reads](design/archive/archive-writes.md)

@@ -64,7 +64,7 @@ Two uploaders of one range now write two objects, which expire together.
 
 ## Room for compression and an index by page
 
-Neither is built. They need no further change of names or of the owner:
+Both were built later, with some changes: see [the index](page-index.md). They need no further change of names or of the owner:
 
 - **Compression.** Every object and every block of a pack has its own header with a format version, and readers already accept several. Version 3 adds a codec byte and the
   uncompressed length. Its checksum stays that of the uncompressed body, because replicas compare a segment with their own log by that checksum alone. They also compare

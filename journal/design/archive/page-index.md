@@ -1,0 +1,72 @@
+# A page at any position: the index, restores and branches
+
+## Problem
+
+Anything older than `history` needed a full restore: 50 s for 6 GB, so about seven hours for 3 TB. The same wait stood before service after the loss of both copies of a shard.
+A page at position P is its image in a snapshot, plus its records in up to two snapshot intervals, 6 TB of log. The segments are in log order, so one page cost a scan of all of them.
+
+## The index
+
+A run holds one range of the log, sorted by stripe hash, page and position. That order makes a shard a key range for every shard count. Blocks of 32 KiB are compressed one by one under
+a tree of 2,048 pointers for each node, so a run of up to 64 MiB takes a root and one block, and each factor of 2,048 adds one request. Runs have 16 MiB, and merge by 16 up to 1 TiB.
+Ranges are aligned, so every builder chooses the same ones. A run's name has the origin of its last segment, and is hidden with it.
+
+A read lists runs and manifests, reads a manifest, and then the roots, directories and blocks of all runs in parallel with the snapshot's block. Manifests now list each block's pages.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Hot pages | An image after 128 KiB or 4 ms of records in one run. The builder reads the base with the same reader. | 32 KiB: by a Zipf estimate, five times as many base reads. Images from the stores: those have only 60 s, and the index may trail. |
+| File sizes | An entry whenever a run writes a higher block. After a truncation below it, probe 1 and then 32 pages, and then scan. | An exact extent map: it makes each run depend on all earlier ones. |
+| Who builds | One page server for each level, with standbys by rank. | Rotation: a builder that is ahead would scan the unindexed gap for each base. The log replicas: they would sort during the burst. |
+| Where reads fall back | In the client, to a separate endpoint and thread. | In the worker: old clients would gain too, but 100 ms replies would raise the hedge delay and mark copies as suspect. |
+| An idle log | An incomplete run, rewritten at most once a minute. | A smaller level: at 100 bytes a second, 4 MiB are still 8,000 segments. |
+
+## Restores, branches and empty disks
+
+An archive's identity can name a source, and a shard without a snapshot is read from there. The copy writes snapshots of the start position, and then `import-complete`.
+A restore is that link, with the copy in its page servers. A branch is the link under a pin, and `detach` is the copy.
+
+A worker with an empty store refuses with `not_loaded`, and its archive reader answers from the archive and a subscription to the unarchived log. So the store has no "not loaded" state, and the traps of
+a partly loaded store cannot arise. The price is that a requested page is cached, not installed, and that a branch's cache is only in memory. A branch's workers follow the log with no shards, so they report no lag.
+
+A pin keeps one snapshot and the log from there to its position. A new pin and a retention pass each write before they read the other's object. If the pass cannot write `ages`, it still deletes,
+so a pin that is written during that very pass, for a position that expires in it, can lose the race.
+
+A restore must not write to its source, so it has no pin. If the source runs and the position expires within a day, it copies first, as before.
+
+## Measured
+
+`cargo run --example measure_archive -- /dev/shm/DIR --database-mb 300 --log-mb 100 --read-count 200`: SeaweedFS behind a proxy that adds 20 ms, two one-worker servers, 4,096 shards, every page checked.
+It is one run of the development profile, on a 32-core VM with a load average of 90, so the times are upper bounds.
+
+| Step | Result | Goal |
+|---|---|---|
+| Old reads, each with a new reader; half follow the writes, hot pages included | p50 155 ms, p99 198 ms; 22 GET and 0.42 MB each | p99 250 ms. The floor of five serial requests is 100 ms. |
+| A cluster's first 200 old reads | p50 31 ms, p99 92 ms, slowest 381 ms | Missed by the slowest read. |
+| `branch create` to the first page | 3.8 s, of which the command takes 2.1 | 5 s |
+| `restore` to the first page, and to independence | 3.5 s, and 15.7 s | 5 s |
+| A branch's first and repeated reads | p50 32 ms, and 0.2 ms | |
+| First page after both servers are wiped | 0.6 s | 5 s |
+| Their load | 5.0 s, so 60 MB/s each with the start | 500 MB/s: missed, and not profiled. |
+
+Computed for 3 TB and seven days, 24 TB of log: about 70 runs, of which a read needs up to 50, with three requests each and 2 MB in all. `restore` lists 37,000 manifests in 37 serial requests, reads 4,096 of them
+(1.2 GB), and lists up to 6,000 log directories. That is well over 5 s.
+
+## Failures found
+
+- Log that is sorted in memory starts its highest blocks again where a run can start, and the reader took only the last one. A file's size was one too low.
+- `too_old` from one copy lost to the other copy's connection error, so a file's size failed. A round also waited for a paused copy. Both now continue in the archive.
+- The scrub took the first gap for the end of a short log, and missed a lost segment. It now gets the end from the leader.
+
+## What remains
+
+1. **Measurements.** Release builds; ten times the log; 4 ms for current reads beside old ones; the reference run, with the index's share of the burst and the cost of compressing segments; the time to a PostgreSQL query; a month's requests.
+   No test restores the three releases' archives without `--wait`, or runs three generations of branches under faults on processes.
+2. **Subscriptions.** A PostgreSQL branch runs its parent's. `branch create` should append `max_logical_replication_workers = 0` to the copied `postgresql.auto.conf`.
+3. **Exact times.** The commit "Open PostgreSQL at a time or before a transaction" has them, with `postgres commits`; revert its revert.
+4. **Large archives.** List manifests from the newest known name on, and put their page lists in a block of their own. `check_sources` should take the index's word for the log that it holds.
+   A root has all of its run's truncations. One server merges a 1 TiB run, which a restart repeats.
+5. **Loading.** The reconstruction's thread and the worker alternate; read the next shard during the install. Then rebuild from the runs, whose order suits that, and delete `shard-log/` and the spill file.
+6. **Branches.** Keep the cache on disk, and roll cached pages forward when the archived end moves. `branch create` at the end of the log waits up to `upload_interval`.
+7. **Stale branch pins** of a crashed `branch create` stay until `branch delete ID`. A lazy restore finds a damaged pack only after its cluster may have taken writes.
+8. Metrics for the unindexed log and for reads from the archive; temporary S3 credentials, which a source's stored `credentials_file` also lacks; hedged uploads.
