@@ -45,6 +45,7 @@ It is one run of the development profile, on a 32-core VM with a load average of
 | A cluster's first 200 old reads | p50 31 ms, p99 92 ms, slowest 381 ms | Missed by the slowest read. |
 | `branch create` to the first page | 3.8 s, of which the command takes 2.1 | 5 s |
 | `restore` to the first page, and to independence | 3.5 s, and 15.7 s | 5 s |
+| Both, for 15 GB of nearly empty pages and no log (`--database-mb 15000 --random-page-bytes 64 --log-mb 0`) | 3.6 s and 3.5 s | 5 s |
 | A branch's first and repeated reads | p50 32 ms, and 0.2 ms | |
 | First page after both servers are wiped | 0.6 s | 5 s |
 | Their load | 5.0 s, so 60 MB/s each with the start | 500 MB/s: missed, and not profiled. |
