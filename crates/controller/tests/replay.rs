@@ -37,6 +37,27 @@ fn end_of_a_raised_bound_never_throttles_writers() {
     assert_eq!(controller.get_max_apply_lag_bytes(), 1000);
 }
 
+/// Returns the pressure of a full core that spends `replay_share` on replay at `lag_bytes` of 1,000.
+fn measure_pressure(lag_bytes: u64, replay_share: f64) -> u8 {
+    let settings =
+        ReplaySettings { max_apply_lag_bytes: 1000, max_record_age: Duration::from_secs(300) };
+    let mut controller = ReplayController::new(parse_policy("feedback").unwrap(), settings);
+    let mut sample = WorkerSample { saved: Position(lag_bytes), ..Default::default() };
+    for now in (0..100).map(|step| step * Duration::from_millis(10)) {
+        (sample.busy_time, sample.oldest_replay_time) = (now, now.mul_f64(replay_share));
+        controller.update_plan(now, &sample, &[]);
+    }
+    controller.compute_load(&sample).pressure
+}
+
+#[test]
+fn replay_for_headroom_does_not_hide_the_core_that_is_short_of_time() {
+    let [with_headroom, at_steady_lag, with_only_reads] =
+        [(550, 0.5), (850, 0.5), (0, 0.0)].map(|(lag, share)| measure_pressure(lag, share));
+    assert!(with_headroom + 20 <= at_steady_lag, "{with_headroom} {at_steady_lag}");
+    assert!(at_steady_lag >= 90 && with_only_reads >= 90, "{at_steady_lag} {with_only_reads}");
+}
+
 /// Evicts records for 60 s on a disk that has 3,000 operations a second for runs and replay.
 /// Returns the seconds in which runs needed more, and their final rate.
 fn simulate_eviction(mut run_rate: f64) -> (f64, f64) {

@@ -135,7 +135,7 @@ impl ReplayController {
         let delta = self.samples.compute_delta(now, sample);
         self.limit_estimator.add_sample(&delta);
         self.spare_slots.add_sample(&delta);
-        self.saturation_guard.add_sample(&delta, sample);
+        self.saturation_guard.add_sample(&delta, sample, self.compute_lag_fraction(sample));
         self.update_lag_bound(sample);
         self.plan = self.policy.compute_plan(now, sample, backlog, &self.settings);
         if self.overrides.is_draining_backlog {
@@ -156,10 +156,14 @@ impl ReplayController {
         self.overrides = overrides;
     }
 
+    fn compute_lag_fraction(&self, sample: &WorkerSample) -> f64 {
+        sample.saved.bytes_since(sample.replayed) as f64
+            / self.settings.max_apply_lag_bytes.max(1) as f64
+    }
+
     /// Returns the load by which clients divide their reads among the copies of a shard.
     pub fn compute_load(&self, sample: &WorkerSample) -> WorkerLoad {
-        let lag_fraction = sample.saved.bytes_since(sample.replayed) as f64
-            / self.settings.max_apply_lag_bytes.max(1) as f64;
+        let lag_fraction = self.compute_lag_fraction(sample);
         let Range { start, end } = PRESSURE_LAG_FRACTIONS;
         let lag_pressure = (100.0 * (lag_fraction - start) / (end - start)).max(0.0);
         let pressure =

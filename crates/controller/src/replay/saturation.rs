@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use surgepage_protocol::control::progress::ResourceLimit;
 
-use super::UPDATE_INTERVAL;
 use super::sample::{SampleDelta, WorkerSample};
+use super::{STEADY_LAG_FRACTION, UPDATE_INTERVAL};
 use crate::filter::{SmoothedRatio, normalize_to_range};
 use crate::usage_limit::WriteDebt;
 
@@ -41,7 +41,8 @@ const RATE_FACTORS: Range<f64> = 0.7..1.03;
 #[derive(Default)]
 pub(super) struct SaturationGuard {
     busy_fraction: SmoothedRatio,
-    recent_busy_fraction: SmoothedRatio,
+    /// The recent busy fraction, without the replay that a longer lag would avoid.
+    required_fraction: SmoothedRatio,
     ingest_rate: SmoothedRatio,
     redo_share: SmoothedRatio,
     congested_fraction: SmoothedRatio,
@@ -50,9 +51,14 @@ pub(super) struct SaturationGuard {
 }
 
 impl SaturationGuard {
-    pub fn add_sample(&mut self, delta: &SampleDelta, sample: &WorkerSample) {
+    /// Takes the next sample. `lag_fraction` is the lag of replay, as a fraction of the bound.
+    pub fn add_sample(&mut self, delta: &SampleDelta, sample: &WorkerSample, lag_fraction: f64) {
+        // Replay for headroom fills every core, which would hide the one that is short of time.
+        // Under skewed writes, replay falls with about the cube root of the lag.
+        let optional_fraction = 1.0 - (lag_fraction / STEADY_LAG_FRACTION).min(1.0).cbrt();
+        let required_seconds = delta.busy_seconds - optional_fraction * delta.oldest_replay_seconds;
         let age = delta.seconds / SATURATION_FILTER_SECONDS;
-        self.recent_busy_fraction.add_sample(delta.busy_seconds, delta.seconds, age);
+        self.required_fraction.add_sample(required_seconds, delta.seconds, age);
         let age = delta.seconds / RATE_FILTER_SECONDS;
         self.busy_fraction.add_sample(delta.busy_seconds, delta.seconds, age);
         self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
@@ -70,8 +76,8 @@ impl SaturationGuard {
 
     /// Returns 0 for a core with spare time, and 1 for a full one.
     pub fn get_saturation(&self) -> f64 {
-        let busy_fraction = self.recent_busy_fraction.get_ratio().unwrap_or(0.0);
-        normalize_to_range(busy_fraction, SATURATED_BUSY_FRACTIONS)
+        let required_fraction = self.required_fraction.get_ratio().unwrap_or(0.0);
+        normalize_to_range(required_fraction, SATURATED_BUSY_FRACTIONS)
     }
 
     pub fn get_write_limit(&self) -> Option<ResourceLimit> {
@@ -146,7 +152,7 @@ mod tests {
                 sample.read_time += Duration::from_secs_f64(100.0 * self.queue_seconds);
                 sample.read_waits.cpu += 100 * u64::from(self.queue_seconds > 0.001);
                 self.now += UPDATE_INTERVAL;
-                self.guard.add_sample(&self.samples.compute_delta(self.now, sample), sample);
+                self.guard.add_sample(&self.samples.compute_delta(self.now, sample), sample, 0.0);
                 admitted_seconds += share * step;
                 max_queue_seconds = max_queue_seconds.max(self.queue_seconds);
             }
