@@ -63,3 +63,9 @@ The two laws took turns every 2 s of one burst on Zen 5:
 | 0-100 from 75% busy, 0.2 s filter | 3.5% | 85.7%, 89.0% | 1 |
 
 The limit on replay capacity now also waits for 0.5 s of saturation. That was not measured by itself.
+
+## Slack hid the slow core
+
+[Slack](../control/headroom.md) spends spare time on replay. In its first full-rate run the 16 cores were 95% busy on average, so their pressures differed little,
+and one worker caused 7 s of pushback. Pressure now leaves out the replay that the steady lag would avoid: 13% of it at a lag of 55%, by the
+cube root that fits the rated skew. A full core with slack then reports 20 to 30 less than one without. This follows from the law, and no pair of runs isolates it.

@@ -30,8 +30,20 @@ for the normal load, with both copies and 4,000 appended pages a second, under a
 The closed loop gives 318,000 for `idle`. The burst itself is 0.05% of a month, so headroom costs 39% more images, and saves hardware, not writes.
 
 **One goal is missed.** The goals were at most 80,000 images a second in the steady run's burst, and 65,000 before it. The second needs a
-lag over 21%, from which an estimated 105,000 are needed in the burst. Replaying cold pages at 10% and hot ones at 29% would meet both by
-calculation. It was not built: it needs a second queue in the store, and leaves the lag at 29%.
+lag over 21%, from which 142,000 are needed in the burst. An earlier guess was that replaying cold pages at 10% and hot ones at 29% would meet both.
+That needs each page's rate, but the pages that matter get about one record in 35 s. A store knows only how many records are pending.
+The same sum, for a second queue that takes the pages with at least `k` of them:
+
+| Lag of the first queue | Second queue | Images a second before the burst | In the burst |
+|---|---|--:|--:|
+| **9%** | None | 85,000 | 73,000 |
+| 21% | None | 66,000 | 142,000 |
+| 7% | 29%, `k` = 3 | 79,000 | 70,000 |
+| 7% | 29%, `k` = 2 | 72,000 | 88,000 |
+| 7% | 50%, `k` = 3 | 75,000 | 75,000 |
+| 9% | 50%, `k` = 2 | 63,000 | 119,000 |
+
+None of 24 such settings meets both goals. The best saves 12% and leaves the lag at half of the bound, so it was not built.
 
 ## The law
 

@@ -39,3 +39,12 @@ Signature verifications in one process with 900 connections to 7 nodes, by count
 
 Handshakes still run on the thread that connects or accepts. Accepting one reads the files if no renewal has done so in
 the last second.
+
+## The first second was still slow
+
+With this design, the first second of all eleven runs that we examined still had a read p99 of 38 to 106 ms. "In the background" was wrong
+for `bench`: each of its 48 clients has its own table, and a thread inherits the one CPU of the load thread that starts it. A profile showed 210 ms
+of `trust` threads within a quarter of a second, which verified chains that a handshake had just verified, to learn their expiry.
+
+A lone certificate's verdict now starts from its handshake. The verifier states its expiry before it checks any signature. A chain with
+intermediates is still verified once in the background. One table for a whole process was the alternative, but it would share locks across a `fork`.
