@@ -17,6 +17,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Recovery after a power loss that also kills a replica](design/log/recovery-after-power-loss.md)
 - [A random id in each term](design/log/random-terms.md)
 - [Log throughput and fan-out](design/log/log-throughput.md)
+- [The tail of commit latency](design/log/commit-tail.md)
 - [Fan-out to many workers](design/log/fan-out.md)
 - [Relays](design/log/relays.md)
 - [Feeds: subscribers that forward the log](design/log/feeds.md)
