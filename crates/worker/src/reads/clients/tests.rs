@@ -10,7 +10,7 @@ use surgepage_format::Position;
 use surgepage_protocol::message::GetPages;
 use surgepage_store::ReadKind;
 
-use super::turns::{ESTABLISHED_WEIGHT, MAX_CONSECUTIVE_FIRST_PAGES};
+use super::turns::{ESTABLISHED_WEIGHT, MAX_CONSECUTIVE_FIRST_PAGES, MIN_CONSECUTIVE_FIRST_PAGES};
 use super::*;
 
 const REPLY_BYTES: usize = 2 << 20;
@@ -155,7 +155,7 @@ fn lone_reads_precede_backlogs_without_starving_them() {
         assert!([run_turn(table), run_turn(table)].iter().any(|turn| turn.unwrap().0 == client));
         client
     });
-    let backlog_turns = (0..10 * (MAX_CONSECUTIVE_FIRST_PAGES + 1)).filter(|_| {
+    let backlog_turns = (0..10 * (MIN_CONSECUTIVE_FIRST_PAGES + 1)).filter(|_| {
         add_client(table, &Rc::default(), 1);
         backlogged_clients.contains(&run_turn(table).unwrap().0)
     });

@@ -8,8 +8,12 @@ use std::collections::VecDeque;
 
 use super::ClientId;
 
-/// How many pages of first turns may precede a turn of a client with a backlog.
+/// How many pages of first turns may precede a turn of the only client with a backlog.
 pub(super) const MAX_CONSECUTIVE_FIRST_PAGES: usize = 64;
+
+/// Several backlogs divide that number, down to this one. Otherwise, near the worker's capacity,
+/// expensive lone reads would keep the clients that have had a burst from ever catching up.
+pub(super) const MIN_CONSECUTIVE_FIRST_PAGES: usize = 8;
 
 /// While both classes wait, established clients get this many pages for each page of new ones.
 pub(super) const ESTABLISHED_WEIGHT: usize = 4;
@@ -30,9 +34,10 @@ struct ClassTurns {
 
 impl ClassTurns {
     fn pop_client(&mut self, serves_backlogs: bool) -> Option<ClientId> {
+        let max_first_pages = (MAX_CONSECUTIVE_FIRST_PAGES / self.backlog_turns.len().max(1))
+            .max(MIN_CONSECUTIVE_FIRST_PAGES);
         if serves_backlogs
-            && (self.first_turns.is_empty()
-                || self.consecutive_first_pages >= MAX_CONSECUTIVE_FIRST_PAGES)
+            && (self.first_turns.is_empty() || self.consecutive_first_pages >= max_first_pages)
             && let Some(client) = self.backlog_turns.pop_front()
         {
             self.consecutive_first_pages = 0;
