@@ -57,7 +57,7 @@ impl Read<'_> {
             }
             error => error,
         })?;
-        self.check_file_copies([file]).await.map(|()| block_count)
+        self.check_absence_markers([file]).await.map(|()| block_count)
     }
 
     /// Asks the stores, and then the archive readers if a shard needs that.

@@ -1,8 +1,8 @@
 //! Page reads: grouping pages by their copies, and retrying until the timeout.
 
+mod absence;
 mod admission;
 mod archive;
-mod file_copy;
 mod file_size;
 mod probe;
 mod round_driver;
@@ -206,7 +206,7 @@ impl<'a> Read<'a> {
         let mut slot = PageSlot { page_id, caller_index: 0, body: None };
         self.fill_slots(std::slice::from_mut(&mut slot)).await?;
         let page = slot.into_page();
-        self.check_file_copies(page.is_none().then_some(page_id.file)).await.map(|()| page)
+        self.check_absence_markers(page.is_none().then_some(page_id.file)).await.map(|()| page)
     }
 
     async fn fetch_slots(&self, page_ids: &[PageId]) -> Result<Vec<PageSlot>, ClientError> {
@@ -227,7 +227,7 @@ impl<'a> Read<'a> {
         slots.sort_unstable_by_key(|slot| slot.caller_index);
         let unwritten = slots.iter().filter(|slot| !slot.has_page());
         let files: Vec<_> = unwritten.map(|slot| slot.page_id.file).collect();
-        self.check_file_copies(files).await.map(|()| slots)
+        self.check_absence_markers(files).await.map(|()| slots)
     }
 
     fn get_deadline(&self) -> Instant {

@@ -49,7 +49,7 @@ fn check_file_copies(output_directory: &Path) -> anyhow::Result<()> {
         if let Ok(file) = entry?.file_name().to_string_lossy().parse().map(FileId)
             && file == file.get_file_copy_marker().file
         {
-            anyhow::bail!("the export is incomplete: {}", file.describe_file_copy());
+            anyhow::bail!("the export is incomplete: {}", file.describe_absence());
         }
     }
     Ok(())
