@@ -218,8 +218,8 @@ impl<H: Host> Worker<H> {
             problems.push(Problem::new("page_disk_unreadable", Impact::Degraded, cause));
         }
         if self.state.is_memory_exhausted(&self.io.host) {
-            let cause = "its index and history fill `memory_limit`, so it indexes the log only as \
-                         history expires; if this lasts, raise `memory_limit`";
+            let cause = "its index and history fill `memory_limit`, so it drops its oldest history \
+                         to index the log; if this lasts, raise `memory_limit`";
             problems.push(Problem::new("page_memory_full", Impact::Degraded, cause));
         }
         if self.is_disk_full() {
