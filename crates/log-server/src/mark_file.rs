@@ -15,6 +15,8 @@ use surgepage_log::storage::{BLOCK_BYTES, RECORD_BYTES};
 use surgepage_protocol::ReplicaId;
 
 const DEFAULT_DIRECTORY: &str = "/dev/shm";
+/// The file in the data directory that names the mark's directory, once `--mark-dir` has been used.
+const LOCATION_FILE: &str = ".mark-directory";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Returns the path of a replica's high-water mark.
@@ -40,7 +42,11 @@ impl MarkFile {
                 compute_checksum(data_directory.canonicalize()?.as_os_str().as_encoded_bytes());
             let suffix = checksum.to_le_bytes().to_vec();
             let Some(directory) = &config.mark_directory else {
-                return Ok(Self { file: open_own_file(&path)?, suffix });
+                let mark_file = Self { file: open_own_file(&path)?, suffix };
+                if data_directory.join(LOCATION_FILE).try_exists()? {
+                    mark_file.record_location(Path::new(DEFAULT_DIRECTORY), data_directory)?;
+                }
+                return Ok(mark_file);
             };
             fs::create_dir_all(directory)?;
             if fs::metadata(directory)?.dev() == fs::metadata(data_directory)?.dev()
@@ -53,6 +59,7 @@ impl MarkFile {
             }
             let boot_suffix = [&suffix[..], &fs::read(BOOT_ID_PATH)?].concat();
             let mark_file = Self { file: open_own_file(&path)?, suffix: boot_suffix };
+            mark_file.record_location(directory, data_directory)?;
             // A start without the option has left the newer mark, which must not become an outdated one.
             let default_path = Path::new(DEFAULT_DIRECTORY).join(format_file_name(config, id));
             if default_path.exists() && path.canonicalize()? != default_path.canonicalize()? {
@@ -66,6 +73,20 @@ impl MarkFile {
         };
         open_mark()
             .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+
+    /// Records that the mark is in `directory`. If the last start had another, this mark is outdated
+    /// and would make the disk look damaged, so it is erased.
+    fn record_location(&self, directory: &Path, data_directory: &Path) -> io::Result<()> {
+        let (path, location) = (data_directory.join(LOCATION_FILE), directory.canonicalize()?);
+        let location = location.as_os_str().as_encoded_bytes();
+        match fs::read(&path) {
+            Ok(previous) if previous == location => return Ok(()),
+            Ok(_) => self.file.set_len(0)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        fs::write(path, location)
     }
 
     /// Returns no bytes if the file is from another boot or for another data directory.

@@ -32,3 +32,7 @@ The simulator gives a true statement whenever the running replicas need one, wit
 So the file ends with the kernel's boot id. A directory on the data's file system is refused, because a snapshot would roll back both together.
 
 A mark that is left behind in `/dev/shm` would make the disk look damaged once the option is removed again. The first start with the option therefore moves it.
+
+A model that had not written this found the reverse case. Three replicas ran with the option, then without it, and then with it again in new containers. Their
+outdated marks made all three intact disks stale, so only a forced recovery was left. The data directory now names the mark's directory, and a start
+with another one erases the mark that it finds there. The disk is then unproven, as after a reboot.

@@ -162,3 +162,27 @@ async fn mark_directory_proves_a_disk_within_one_boot_and_is_not_on_that_disk() 
         assert!(stderr.contains("on the file system of the data directory"), "{stderr}");
     }
 }
+
+#[tokio::test]
+async fn mark_that_an_earlier_start_left_in_another_directory_does_not_make_a_disk_stale() {
+    let (cluster, id) = (LogCluster::start().await, SURVIVORS[0]);
+    append_text(&cluster, b"saved").await;
+    cluster.kill_all();
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let measure_trust = async || {
+        let mut replica = spawn_replica(&cluster, id, directory.path());
+        let status = cluster.wait_for_status(id, "answers", |_| true).await;
+        replica.kill().await.unwrap();
+        status.disk_trust
+    };
+    assert_eq!(measure_trust().await, DiskTrust::Proven);
+    for _ in 0..2 {
+        cluster.start_and_wait().await;
+        let end = append_text(&cluster, b"saved without the option").await.end;
+        cluster.wait_for_status(id, "has the batch", |status| status.log_end >= end).await;
+        cluster.kill_all();
+    }
+    // A new container has an empty /dev/shm.
+    fs::remove_file(get_mark_path(cluster.get_config(), id)).unwrap();
+    assert_eq!(measure_trust().await, DiskTrust::Unproven);
+}
