@@ -36,3 +36,12 @@ A mark that is left behind in `/dev/shm` would make the disk look damaged once t
 A model that had not written this found the reverse case. Three replicas ran with the option, then without it, and then with it again in new containers. Their
 outdated marks made all three intact disks stale, so only a forced recovery was left. The data directory now names the mark's directory, and a start
 with another one erases the mark that it finds there. The disk is then unproven, as after a reboot.
+
+## The same model's test of `log recover`
+
+Three writers ran throughout, and every acknowledged record was read back. None was lost in 12 runs with true statements: the lost replica returned on its own or an
+empty disk, during the command, or in place of a survivor; it was only paused; the command, a survivor or everything crashed meanwhile; two of five were lost. PostgreSQL kept
+468 of 468 commits, its timeline, a physical slot, and a logical slot that decoded them all.
+
+A false statement was refused if a page server had the records, and stopped the log if a writer did. With neither, the lost replica returned with 30 kB of acknowledged
+records and silently discarded them, in two runs of two. Its disk does not say that they were committed. The runbook had promised a stop.

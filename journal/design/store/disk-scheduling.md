@@ -35,3 +35,15 @@ The pause is now 100 times the last step's duration, from 32 ms to 1 s. Its gain
 
 On a virtual disk whose latency varies by more than 0.5 ms without any queue, the window stays at its minimum of about three requests, and writers get pushback from a mostly idle device.
 The controller therefore raises the target to 1.5 ms as the backlog nears pushback. `../control/replay-controller.md` has the figures.
+
+## A long overload on a real disk
+
+Two one-core servers with 1.2 GB of pages were offered 110 MB/s of 3 KB records for 70 s, beside 5,000 reads a second. With the log, the disk wrote 500 to 700 MB/s.
+The workers had their own CPUs, but builds shared the disk and the clients' CPUs, so only the latency inside the servers counts. Each build ran once.
+
+| First half; second half | Log saved | Read p99 inside the servers, ms | Slow reads that waited for the disk |
+|---|---|---|--:|
+| 0.2.0 | 47%; 58% | 6.1; 4.0 | 99,000 |
+| With neighbor replay and [the yield](../../bugs/store/bug-saturated-device-blocks-worker.md) | 62%; 52% | 3.3; 4.9 | 39,000 |
+
+So 4 ms is not shown. The next suspects are the target of 1.5 ms, which still applies while reads are late, and the log's writes, which nothing paces.
