@@ -79,3 +79,30 @@ tokio's `process` feature took 1-2% of a worker's samples, mostly while it polle
 
 At 60014ad, on separate VMs, the absorb run on a real disk held once, with a read p99 of 1.2 ms and 5.2 bytes written for each log byte. The
 baseline failed 1,792 reads in it. The full rate on 12 cores saved all of the burst at a p99 of 7.5 ms, where the baseline failed 287,000 reads.
+
+## On the way to 0.3.0
+
+The same run on a 32-core Zen 5 VM that was shared with builds and tests. No page was wrong and no record was lost. Every failed read was shed by a late load thread.
+
+| Build | Other processes | Steal | Saved | Pushback, s | Burst read p99, ms | Failed reads | Slow seconds | Busy cores | Images a second |
+|---|---|---|---|--:|--:|--:|--:|--:|--:|
+| fd52d551 | Brief, with under 1 GB of memory free | 0.50%, void | All | 7.0 | 5.1 | 7,204 | 13 | 15.3 | 693,000 |
+| With the staged table, traced | 1 to 14 cores for 30 s | 0.10% | 87% | 59 | | 317,113 | 23 | 14.7 | 596,000 |
+| With the other three changes below | Tests, about 6 cores throughout | 0.12% | 52% | 61 | 182 | 8,690 | 78 | 12.0 | 363,000 |
+
+The first two gave four changes:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Commit p99 of 10-20 ms in every second | Cache misses under the leader's lock | [Staging](../design/log/commit-tail.md) |
+| The same | Replication queued behind appends | [A thread for it](../design/log/commit-tail.md) |
+| Read p99 of 40-65 ms in second 0 | A second verification of each node's certificate by 48 clients | [The handshake's verdict](../design/operations/certificate-checks.md) |
+| Pushback by one worker | Probably slack, which filled every core and so hid the slow one | [Pressure without slack](../design/client/read-balancing.md) |
+
+- **Steal does not show a disturbance from inside the VM.** `load_threads.run_queue_ms` does: it was 150 to 600 ms in the slowest seconds.
+- **Pushback outlasted its cause.** In the second run it continued for the 40 s after the other processes had ended, at 300 to 350 MB/s with all cores full.
+- **Slack costs 12% more images** than the 619,000 of 0.2.0, an estimated 0.7 cores. We kept it: in the model a slowdown of 1 s needs 12.3 cores with it and 14.7 without. No run compares the two.
+- **Not tried again:** fat LTO with one codegen unit, which [tripled the build time](../design/store/store-cpu.md). Profile-guided optimization needs a second build or a stored profile, and another allocator could save at most the 2% that `malloc` and `free` take.
+
+Eleven workloads and variants ran at `--scale 0.02` in memory, with all processes on two busy CPUs: flatter and uniform writes, 4-8 KB records, scans,
+old positions, a moving hot set, page images, pulses and reads after writes. Every answer was right. Their latencies and pushback say nothing.
