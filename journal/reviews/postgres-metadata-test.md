@@ -27,6 +27,7 @@ Not explained:
 
 - In a fifth run, a log replica that had been paused for 11 s ended at its resumption without a message. Its exit status was not recorded. Two repetitions of that seed and 12 more such pauses did not show it.
 - Takeovers took 1 to 6 s in most cases, but up to 17 s while a log replica was paused. For a promotion, that includes the start of the next read node.
+  With the leader paused, five later takeovers took 6 to 14 s, against 0.8 s. Each new subscription began at a random replica, and waited 2 s for a silent one.
 
 ## Without a finding
 

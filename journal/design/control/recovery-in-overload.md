@@ -23,7 +23,7 @@ That takes 25 s at best, and leaves 5 s for the restart, for measuring the copy,
 | | **Cap the write rate** | Chosen. |
 | The cap | A fixed fraction of the copy's rate | Rejected: a short outage would cost as much as a long one. If both copies share a CPU, the copy speeds up as writers slow down, and 0.45 of its rate takes 39 s. |
 | | **The copy's rate, less its gap over the rest of 15 s, but at least 41% of the members' rate** | Chosen. |
-| Who is healthy | Compare disks and CPUs, as for an exclusion | Rejected: slowed writers leave the other copy idle, so every recovering copy looks slow. For the same reason, a copy is not compared for 3 s after it has slowed writers. |
+| Who is healthy | Compare disks and CPUs, as for an exclusion | Rejected: slowed writers leave the other copy idle, so every recovering copy looks slow. For the same reason, a copy is not compared for 8 s after it has slowed writers. |
 | | **A copy that advances at 70% of the members' rate, and has memory and disk space** | Chosen. A slow copy then costs nothing. |
 | When | Whenever a copy is behind | Rejected: it would slow the rated load. |
 | | **Once appends have been delayed for three quarters of the last second or so, or after 30 minutes** | Chosen. A dead copy delays them for 250 ms. |
@@ -62,6 +62,9 @@ within 7.6 s, in one run. That cluster held only 150 MB of pages.
   only after 22 s. A burst now also ends after 100 ms of redo.
 - That change removed the long chains that had stopped writers at a cluster's start. Both copies then stayed a whole bound behind without serving, which is why the last copy has its own rule.
 - The survey first looked for the refusal "has not loaded the shard". An empty peer says that it is catching up, or does not listen yet.
+
+- I assumed that a copy stays once it has joined. It joined with the last 2 MiB unreplayed, whose chains stopped writers. The other copy was then idle, so this one was excluded as
+  slow, for good. The bursts of 100 ms now last until it serves, and an excluded copy that has caught up rejoins in an overload.
 
 ## Not solved
 
