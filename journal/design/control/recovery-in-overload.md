@@ -43,7 +43,8 @@ One writer offers records of 100 us as fast as it may, to servers of one core, i
 | The same, now | 27 s | 0.63 | 0.25, and 0.28 on average |
 | 80,000 pages, a CPU each, with a floor of 42% | 30 s | 1.29 | 0.55, and 0.61 on average |
 
-A deadline of 20 s is out of reach in the first case: it would leave writers 25%.
+A deadline of 20 s is out of reach in the first case: it would leave writers 25%. On the final code, three such runs were 3.0 to 6.5 MB behind at 20 s.
+At a load average of 140, one of three was in sync at 30 s, and the others were 0.1 and 0.8 MB behind. So 30 s has little margin, and no quiet run has confirmed it.
 
 | Two of three servers are wiped | Every shard is readable after | Without writers |
 |---|--:|--:|
@@ -51,10 +52,19 @@ A deadline of 20 s is out of reach in the first case: it would leave writers 25%
 | With the survey of peers | 25 s, and over 30 s | 13 s |
 | Also, any failed peer counts for an empty store | 7 s | 7 s |
 
-The bound of these runs is 2 MB, so writers stop during the load from the archive.
+Three further runs took 6 to 8 s. The bound of these runs is 2 MB, so writers stop during the load from the archive.
 
 Ten of 100 servers were wiped at once, in a burst of 3.5 MB/s with 2,500 reads a second, on 12 CPUs at a load average of 80. Each of the 4,096 shards had two copies again
 within 7.6 s, in one run. That cluster held only 150 MB of pages.
+
+`faults/peak.toml` on the full-rate run's options, with `--scale 0.7 --data-scale 0.0035 --tls`, has no valid run. Every answer was right in both attempts.
+
+| Attempt | Result |
+|---|---|
+| On 24 CPUs by mistake, which left the load generator four | All log saved, and write outages of at most 0.17 s. The killed server was in sync after 3.3 s. 11% of the reads were never sent. |
+| Beside other programs on 26 cores, at 3.3% steal | Void. |
+
+The first had 0.5 s of pushback, `replay_cpu`, 2 s after a slow disk had healed. That copy rejoined with its lag just below the throttled range, but with a dense backlog.
 
 ## Wrong guesses
 
@@ -68,6 +78,7 @@ within 7.6 s, in one run. That cluster held only 150 MB of pages.
 
 ## Not solved
 
+- A copy that rejoins at a sustained load can slow writers briefly, as above.
 - An empty store does not index the log while it loads from the archive. As a shard's last copy, it stops writers once they have used up the lag bound.
 - A serving worker that takes over shards without a copy shares its core between their load and its writers.
 - `status` counts a wiped server's shards as unavailable until it has all of them, although it already answers for those that it has.
