@@ -44,7 +44,7 @@ One writer offers records of 100 us as fast as it may, to servers of one core, i
 | 80,000 pages, a CPU each, with a floor of 42% | 30 s | 1.29 | 0.55, and 0.61 on average |
 
 A deadline of 20 s is out of reach in the first case: it would leave writers 25%. On the final code, three such runs were 3.0 to 6.5 MB behind at 20 s.
-At a load average of 140, one of three was in sync at 30 s, and the others were 0.1 and 0.8 MB behind. So 30 s has little margin, and no quiet run has confirmed it.
+At a load average of 140, one of three was in sync at 30 s, and the others were 0.1 and 0.8 MB behind. Three more, while other programs shared their CPU, were 5.4 to 8.1 MB behind. So 30 s has little margin, and no quiet run has confirmed it.
 
 | Two of three servers are wiped | Every shard is readable after | Without writers |
 |---|--:|--:|
