@@ -17,6 +17,9 @@ pub enum ComputeError {
     /// The input is invalid, or continuing could give wrong data.
     #[error("{0}")]
     Refused(String),
+    /// A takeover needs a higher value of a setting that PostgreSQL reads only at its start.
+    #[error("{0}")]
+    InsufficientSetting(String),
     /// The peer of a replication connection sent something unexpected.
     #[error("replication protocol error: {0}")]
     Protocol(String),

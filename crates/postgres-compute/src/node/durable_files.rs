@@ -137,7 +137,11 @@ pub async fn take_over(context: &NodeContext) -> Result<Position> {
     // A state that the node cannot use is refused before the fence.
     let state = load_state(store, &store.load_snapshot(Position::MAX).await?).await?;
     check_slots(context, &state.replication_files).await?;
-    store.check_stream_end(context.client.get_saved_position().await?).await?;
+    let saved_position = context.client.get_saved_position().await?;
+    match context.member.get_run().fence_condition.and_then(|condition| condition.nominee) {
+        Some(_) => store.check_requested_stream_end(saved_position).await?,
+        None => drop(store.check_stream_end(saved_position).await?),
+    }
     context.metadata_backup.prepare_takeover(has_complete_record).await?;
     let predecessor = find_predecessor(store).await?;
     let (log_end, writer) = context.flusher.open_writer(context).await?;

@@ -6,7 +6,7 @@ use surgepage_postgres_preload::slot_state::{SlotState, read_slots};
 use super::NodeContext;
 use super::postmaster::ReportedSettings;
 use super::slot_files::is_slot_state;
-use crate::error::{Result, WithPath, refuse};
+use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::snapshot::FileSet;
 
 /// The settings that limit slots. They are constant while the server runs.
@@ -37,9 +37,9 @@ pub async fn check_slots(context: &NodeContext, replication_files: &FileSet) -> 
         };
         let name = slot.get_name();
         if slot.is_logical() && !allows_logical_slots {
-            refuse!(
+            return Err(ComputeError::InsufficientSetting(format!(
                 "the logical replication slot {name:?} exists: start the node with wal_level = logical"
-            );
+            )));
         }
         if slots.iter().any(|slot| slot.get_name() == name) {
             refuse!(
@@ -49,10 +49,10 @@ pub async fn check_slots(context: &NodeContext, replication_files: &FileSet) -> 
         slots.push(slot);
     }
     if slots.len() > max_slot_count {
-        refuse!(
+        return Err(ComputeError::InsufficientSetting(format!(
             "the node has max_replication_slots = {max_slot_count}: start it with at least {}",
             slots.len()
-        );
+        )));
     }
     Ok(())
 }

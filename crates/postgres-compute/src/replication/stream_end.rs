@@ -29,8 +29,13 @@ pub fn is_server_stopped(data_directory: &Path) -> bool {
 
 /// Proves that the log ends with the shutdown of the server in `data_directory`, and archives what
 /// its WAL lacks. Without a directory, accepts the loss of both, and fences the stream.
+/// Only an end that `is_requested` by an operator allows an automatic takeover.
 /// Returns the end of the log.
-pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -> Result<Position> {
+pub async fn end_stream(
+    config: &ClusterConfig,
+    data_directory: Option<&Path>,
+    is_requested: bool,
+) -> Result<Position> {
     let (store, client) = (MetadataStore::open(config).await?, Client::new(config)?);
     let store = store.follow_log(&client).await?;
     let mut position = client.get_saved_position().await?;
@@ -58,7 +63,11 @@ pub async fn end_stream(config: &ClusterConfig, data_directory: Option<&Path>) -
         close_writer(&writer).await;
         position = writer.get_initial_log_end();
     }
-    store.store_stream_end(Some(StreamEnd { position, data_directory })).await.map(|()| position)
+    store.store_stream_end(Some(StreamEnd { position, data_directory })).await?;
+    if is_requested {
+        store.record_requested_stream_end(position).await?;
+    }
+    Ok(position)
 }
 
 /// Fences the compute nodes that have taken over at `log_end` and have written no WAL yet. One that

@@ -9,6 +9,7 @@
 //! | `lossless-epochs/EPOCH` | Empty. The forced recovery before that epoch lost no WAL. |
 //! | `stream` | Whether, and where, the last stream has ended. |
 //! | `stream-ends/POSITION` | Empty. A stream has ended there with a snapshot of its server. |
+//! | `requested-stream-ends/POSITION` | Empty. `end-stream` has run there, which allows an automatic takeover. |
 //! | `free-space` | Recent free space maps. |
 //! | `chunks/UPLOADER-SEQUENCE` | A piece of a file that the objects above refer to. |
 //! | `damaged/UPLOADER-SEQUENCE` | Empty. A running node found no usable copy of that chunk. |

@@ -16,6 +16,7 @@ use crate::error::{Result, refuse};
 
 const OBJECT_NAME: &str = "stream";
 const END_DIRECTORY: &str = "stream-ends";
+const REQUEST_DIRECTORY: &str = "requested-stream-ends";
 
 /// The position at which a stream was proven complete, or at which the operator accepted its loss.
 #[derive(Serialize, Deserialize)]
@@ -79,6 +80,26 @@ impl MetadataStore {
             || (snapshot.redo_start >= self.log_start
                 && snapshot.shutdown.is_none()
                 && snapshot.find_repair_start().is_none())
+    }
+
+    /// Records that an operator has ended the stream at `position`.
+    pub async fn record_requested_stream_end(&self, position: Position) -> Result<()> {
+        self.store_copies(&format_name(REQUEST_DIRECTORY, &[position.0]), Bytes::new()).await
+    }
+
+    /// Like [`Self::check_stream_end`], before a takeover that no operator has started. The streamed
+    /// server may only be restarting, and no fence stops its commits.
+    pub async fn check_requested_stream_end(&self, log_end: Position) -> Result<()> {
+        if self.check_stream_end(log_end).await?
+            && !self.list_names(REQUEST_DIRECTORY).await?.contains(&[log_end.0])
+        {
+            refuse!(
+                "the streamed primary has shut down at LSN {}, but may start again: to move to \
+                 compute nodes, disable it and run `surgepage postgres end-stream DATA_DIRECTORY`",
+                Lsn(log_end)
+            );
+        }
+        Ok(())
     }
 
     /// Fails if a stream was the log's last writer, and is not known to be complete at `log_end`.

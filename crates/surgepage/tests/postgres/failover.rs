@@ -11,10 +11,11 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use surgepage_local_cluster::PortReservation;
 use surgepage_local_postgres::NodeProcess;
-use surgepage_postgres_process::run_command;
+use surgepage_postgres_process::{Installation, run_command};
 
 use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
 use crate::log_proxy::{Partition, ProxiedNode};
+use crate::stream_end::{end_stream, import_server, start_stream, stop_stream};
 
 fn create_start_command(database: &TestDatabase, name: &str, options: &[&str]) -> Command {
     let mut command = database.create_command("start");
@@ -149,6 +150,53 @@ fn successor_of_a_clean_shutdown_keeps_unlogged_tables() -> Result<()> {
     manual.endpoint.run_sql("create table u as select 8")?;
     wait_until("the read node follows", || Ok(third.endpoint.run_sql("table u").is_ok()))?;
     wait_for_roles(&database, "b: read node, c: read node, d: primary")
+}
+
+#[test]
+fn restart_of_a_streamed_server_causes_no_takeover() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    let node = start_node(&database, "a", &[])?;
+    server.endpoint.run_sql("create unlogged table t as select 7")?;
+    server.stop()?;
+    stop_stream(stream)?;
+    wait_until("the node refuses to take over", || {
+        let text = run_command(&mut database.create_command("nodes"))?;
+        let result = node.endpoint.run_sql("select pg_is_in_recovery()");
+        anyhow::ensure!(!result.is_ok_and(|row| row == "f"), "the node has taken over");
+        Ok(text.contains("may start again"))
+    })?;
+
+    let stream = start_stream(&database, &mut server)?;
+    server.endpoint.run_sql("insert into t values (8)")?;
+    server.stop()?;
+    stop_stream(stream)?;
+    end_stream(&database, &server.data_directory)?;
+    wait_for_roles(&database, "a: primary")?;
+    assert_eq!(node.endpoint.run_sql("table t")?, "7\n8");
+    Ok(())
+}
+
+#[test]
+fn successor_starts_again_if_a_slot_needs_a_changed_setting() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut first = start_node(&database, "a", &["-cwal_level=logical"])?;
+    let second = start_node(&database, "b", &[])?;
+    let third = start_node(&database, "c", &["--priority=2", "-cwal_level=replica"])?;
+    first.endpoint.run_sql("alter system set wal_level = logical")?;
+    first.endpoint.run_sql("select pg_create_logical_replication_slot('s', 'pgoutput')")?;
+    assert_eq!(second.endpoint.run_sql("show wal_level")?, "replica");
+
+    // A restart does not help this node, so it tries only one.
+    assert_error_contains(switch_over(&database, "c"), "wal_level = logical");
+    wait_for_roles(&database, "a: primary, b: read node, c: read node")?;
+    assert_error_contains(switch_over(&database, "c"), "wal_level = logical");
+    first.send_signal(Signal::SIGKILL);
+    wait_for_roles(&database, "a: unreachable, b: primary, c: read node")?;
+    assert_eq!(second.endpoint.run_sql("select slot_name from pg_replication_slots")?, "s");
+    assert_eq!(third.read_log().matches("starts again to apply its configuration").count(), 1);
+    Ok(())
 }
 
 fn count_served_pages(database: &TestDatabase) -> Result<u64> {

@@ -1,6 +1,8 @@
 //! Sessions across leaders and delayed requests.
 
-use surgepage_protocol::control::failover::FenceCondition;
+use surgepage_protocol::control::failover::{
+    Candidacy, Directive, FenceCondition, NodeReport, NodeRole, NodeState, REPORT_INTERVAL,
+};
 use surgepage_protocol::control::holders::RenewWriter;
 
 use super::*;
@@ -44,6 +46,48 @@ fn exclusive_writer_expires_although_the_leader_changes_every_2_seconds() {
         run_timers(&mut replica, Duration::from_secs(1)..Duration::from_millis(1900));
     }
     send_request(&mut replica, Request::OpenWriter(Default::default())).unwrap();
+}
+
+/// Returns whether a read node is nominated within 20 terms of `term_duration`, while the primary is silent.
+fn is_successor_nominated(term_duration: Duration) -> bool {
+    let (mut replica, _) = start_leader();
+    let request = OpenWriter { is_exclusive: true };
+    let request = WithHolder { request, holder: Holder::default() };
+    send_request(&mut replica, Request::OpenWriter(request)).unwrap();
+    let candidacy =
+        Candidacy { priority: 1, failover_after: Duration::from_secs(3), failure: None };
+    let state =
+        NodeState { role: NodeRole::ReadNode, candidacy: Some(candidacy), ..NodeState::default() };
+    let report = Box::new(NodeReport { id: 1, state, resignation: None });
+    for _ in 0..20 {
+        replica = restart_leader(&replica, |state| {
+            let version = surgepage_protocol::ProtocolVersion::V0_3;
+            state.apply_control(ControlCommand::Annotate(Annotation::ClusterVersion(version)))
+        });
+        let mut elapsed = Duration::from_secs(1);
+        while elapsed < term_duration {
+            run_timers(&mut replica, elapsed..elapsed + REPORT_INTERVAL);
+            elapsed += REPORT_INTERVAL;
+            let request = crate::FailoverRequest::Report(report.clone()).into();
+            let Ok(Response::NodeReply(reply)) = send_request(&mut replica, request) else {
+                panic!("the leader has refused the report");
+            };
+            if matches!(reply.directive, Directive::TakeOver(_)) {
+                return true;
+            }
+        }
+    }
+    false
+}
+
+#[test]
+#[should_panic(expected = "known issue: changes of the leader prevent a failover")]
+fn successor_is_nominated_although_the_leader_changes_every_2_seconds() {
+    assert!(is_successor_nominated(Duration::from_secs(5)));
+    assert!(
+        is_successor_nominated(Duration::from_secs(2)),
+        "known issue: changes of the leader prevent a failover"
+    );
 }
 
 #[test]

@@ -14,6 +14,7 @@ pub use member::{FailoverOptions, Member, MemberStatus};
 use surgepage_config::ClusterConfig;
 use surgepage_postgres::Lsn;
 use surgepage_postgres_process::Installation;
+use surgepage_protocol::WriterId;
 use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::failover::{Directive, FenceCondition, MAX_HANG_DURATION};
 use tokio::sync::watch;
@@ -36,7 +37,7 @@ enum RunOutcome {
     Stopped,
     /// The node has lost its session.
     Replaced,
-    /// The node is nominated, but only a start as the primary keeps everything.
+    /// The node is nominated, but only a start as the primary keeps everything or applies its settings.
     Nominated(FenceCondition),
 }
 
@@ -48,6 +49,8 @@ struct Supervisor<'a, OnReady> {
     /// Present until the node has been ready once.
     on_ready: Option<OnReady>,
     backoff: Backoff,
+    /// The session that the node has last tried to replace by a start as the primary.
+    last_replaced_writer: Option<WriterId>,
 }
 
 /// Runs a node with [`FailoverOptions`] until `stop_request` is true, and shuts it down cleanly.
@@ -64,8 +67,18 @@ pub async fn run_automatic_node(
     let directory = NodeDirectory::create(&options.directory, &installation.account)?;
     options.member.start_reports(config, &directory.path)?;
     drop(directory);
-    let (on_ready, backoff) = (Some(on_ready), RETRY_BACKOFF);
-    Supervisor { config, installation, options, stop_request, on_ready, backoff }.supervise().await
+    let (on_ready, backoff, last_replaced_writer) = (Some(on_ready), RETRY_BACKOFF, None);
+    Supervisor {
+        config,
+        installation,
+        options,
+        stop_request,
+        on_ready,
+        backoff,
+        last_replaced_writer,
+    }
+    .supervise()
+    .await
 }
 
 impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnReady> {
@@ -142,6 +155,9 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
             (&self.options.member, nomination.map_or(Role::ReadNode, |_| Role::Primary));
         let options = NodeOptions { role, ..self.options.clone() };
         member.update_run(|run| run.fence_condition = nomination);
+        if let Some(condition) = nomination {
+            self.last_replaced_writer = Some(condition.replaced_writer);
+        }
         let start =
             ComputeNode::start(self.config, self.installation, &options, self.wait_for_stop());
         let node = tokio::select! {
@@ -194,6 +210,13 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
             };
             match result {
                 Ok(log_end) => tracing::info!(lsn = %Lsn(log_end), "the node is the primary"),
+                // The configuration may have changed since the node started. One attempt shows that.
+                Err(error @ ComputeError::InsufficientSetting(_))
+                    if self.last_replaced_writer != Some(condition.replaced_writer) =>
+                {
+                    tracing::warn!(%error, "the node starts again to apply its configuration");
+                    return Some(condition);
+                }
                 Err(error) if is_fence_refusal(&error) => {
                     tracing::info!(%error, "the node stays a read node")
                 }
@@ -236,6 +259,8 @@ async fn has_shutdown_files_to_keep(context: &NodeContext) -> Result<bool> {
         return Ok(false);
     }
     let log_end = context.client.get_saved_position().await?;
+    // A start that would be refused must not end the read node's sessions.
+    store.check_requested_stream_end(log_end).await?;
     let snapshot = store.load_snapshot(log_end).await?;
     let has_unlogged_relation = snapshot.files.keys().any(|path| path.ends_with("_init"));
     Ok(snapshot.shutdown.as_ref().is_some_and(|files| files.log_end == log_end)

@@ -32,7 +32,8 @@ pub struct Arguments {
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.cluster.load_config()?;
-    let lsn = Lsn(end_stream(&config, arguments.data_directory.as_deref()).await?).to_string();
+    let position = end_stream(&config, arguments.data_directory.as_deref(), true).await?;
+    let lsn = Lsn(position).to_string();
     arguments.output.print(&json!({"lsn": lsn}), |_| {
         format!("The stream has ended at LSN {lsn}. A compute node can become the primary.")
     })

@@ -47,7 +47,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     eprintln!("Archiving the files of the stopped primary. Another signal skips that.");
     tokio::select! {
-        result = end_stream(&config, Some(path)) => Ok(result.map(drop)?),
+        result = end_stream(&config, Some(path), false) => Ok(result.map(drop)?),
         () = wait_for_signal() => Ok(()),
     }
 }

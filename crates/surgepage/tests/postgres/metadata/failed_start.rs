@@ -8,6 +8,8 @@ use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use surgepage_client::Client;
+use surgepage_local_postgres::NodeProcess;
+use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Installation, TemporaryServer};
 use surgepage_protocol::NodeId;
 
@@ -185,9 +187,7 @@ fn stalled_promotion_replaces_a_primary_with_higher_capacity_settings() -> Resul
     let delay = std::time::Duration::from_secs(3600);
     let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
     let directory = node.endpoint.socket_directory.clone();
-    let promotion = database
-        .runtime
-        .spawn(async move { surgepage_postgres_compute::request_promotion(&directory).await });
+    let promotion = database.runtime.spawn(async move { request_promotion(&directory).await });
     wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
     let primary =
         database.start_node(&["-cmax_connections=200", "-cmax_locks_per_transaction=99"])?;
@@ -207,9 +207,7 @@ fn stalled_promotion_spares_a_primary_that_uses_its_higher_capacity() -> Result<
     let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
     assert_eq!(node.endpoint.run_sql("show max_prepared_transactions")?, "0");
     let directory = node.endpoint.socket_directory.clone();
-    let promotion = database
-        .runtime
-        .spawn(async move { surgepage_postgres_compute::request_promotion(&directory).await });
+    let promotion = database.runtime.spawn(async move { request_promotion(&directory).await });
     wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
     let primary = database.start_node(&["-cmax_prepared_transactions=1"])?;
     primary.endpoint.run_sql("begin; create table t (); prepare transaction 'p'")?;
@@ -217,4 +215,37 @@ fn stalled_promotion_spares_a_primary_that_uses_its_higher_capacity() -> Result<
     assert!(database.runtime.block_on(promotion)?.is_err());
     assert_eq!(primary.endpoint.run_sql("commit prepared 'p'; select count(*) from t")?, "0");
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stalled promotion leaves no primary")]
+fn stalled_promotion_spares_a_primary_that_logs_its_higher_capacity_late() {
+    let run_scenario = || -> Result<bool> {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
+        let _old_primary = database.start_node(&[])?;
+        let delay = std::time::Duration::from_secs(3600);
+        let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
+        let primary = database.start_node(&["--read-node", "-cmax_prepared_transactions=1"])?;
+        let start_promotion = |node: &NodeProcess| {
+            let directory = node.endpoint.socket_directory.clone();
+            database.runtime.spawn(async move { request_promotion(&directory).await })
+        };
+        let text = fs::read_to_string(primary.get_data_directory().join("postmaster.pid"))?;
+        let postmaster_id = Pid::from_raw(text.lines().next().unwrap_or_default().parse()?);
+        kill(postmaster_id, Signal::SIGSTOP)?;
+        let first_promotion = start_promotion(&primary);
+        let signal_path = primary.get_data_directory().join("promote");
+        let has_fenced = wait_until("the primary has fenced", || Ok(signal_path.exists()));
+        let stalled_promotion = start_promotion(&node);
+        let is_requested =
+            wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0));
+        kill(postmaster_id, Signal::SIGCONT)?;
+        has_fenced.and(is_requested)?;
+        database.runtime.block_on(first_promotion)??;
+        primary.endpoint.run_sql("begin; create table t (); prepare transaction 'p'")?;
+        node.end_fence_delay();
+        Ok(database.runtime.block_on(stalled_promotion)?.is_ok()
+            || primary.endpoint.run_sql("commit prepared 'p'").is_ok())
+    };
+    assert!(run_scenario().unwrap(), "known issue: a stalled promotion leaves no primary");
 }
