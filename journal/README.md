@@ -145,6 +145,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Code review](reviews/code-review.md)
 - [A model review of the store's version 2 and the robustness fixes](reviews/second-model-review.md)
 - [A model's test of PostgreSQL's metadata on real processes](reviews/postgres-metadata-test.md)
+- [A model's test of automatic failover](reviews/failover-test.md)
 - [What deletes, trims or overwrites](reviews/deletions.md)
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)
