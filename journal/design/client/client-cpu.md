@@ -54,3 +54,19 @@ Not built:
 - The library was thought to spend a task and allocations on each read. A single read runs on its caller's task, and all
   of `malloc`, copies and zeroing is 1.3%.
 - Sampling at 20 kHz, to compare shares instead of times, more than doubled the cost of a read on this VM.
+
+## A second attempt, with a cold CPU cache
+
+The profile above had every connection in the CPU cache. In the full-rate run, samples gather on the first access to each object instead. So a reply now touches less:
+the checks have a task of their own, the second copy's state is read only if the first is slow, an idle socket gets no receive buffer, and certificates use the coarse clock.
+
+**There is no measurable gain.** With 48 clients on one polling thread, 16,000 reads a second over TLS, and a load average over 100, in three alternating runs:
+
+| | 0.2.0 | After |
+|---|---|---|
+| Client CPU for a read, with the generator's, us | 27.9, 31.2, 26.8 | 25.7, 31.2, 29.1 |
+| Samples in the client and transport crates for 100 in TCP, three further runs | 26.5, 30.7, 20.2 | 28.8, 26.5, 26.9 |
+| Busy server cores | 0.41, 0.45, 0.37 | 0.40, 0.37, 0.41 |
+
+One early pair had shown 28 against 22 samples, which was noise. The misses probably moved to the next access of the same lines. The two crates are under a tenth of a read, so
+0.75 is out of reach over TCP; [socket-cpu.md](../store/socket-cpu.md) has the comparison with datagrams.

@@ -32,3 +32,14 @@ The fixed delay adds 12% of requests where the servers' CPU is the limit, and ma
 budget of 5% because a hedge that wins is refunded. Without the veto, an overload gets 5% more requests. The lower minimum
 alone is harmless, but gains only where p99 is already far below 4 ms, so nothing changed. It is the variant to try on real
 processes at the full rate. The cap on a worker's latency samples is twice the delay, and should then stay at 3 ms.
+
+## The lower minimum on real processes
+
+Four one-core servers, 60,000 reads and 30 MB of log a second, TLS, on an otherwise idle Zen 5 VM. Each second, the leader or a server stopped for 50 ms. Two alternating runs of 8 s:
+
+| Minimum | p99, ms | p99.9, ms | Pages served for each read |
+|---|---|---|---|
+| 1.5 ms | 0.61, 0.57 | 2.4, 2.3 | 1.006, 1.002 |
+| 0.5 ms | 0.57, 0.78 | 1.8, 2.6 | 1.007, 1.009 |
+
+Both hide every stall, so the minimum stays. It was not tried at the full rate or in an overload.

@@ -46,7 +46,7 @@ was saturated on the 8-core VM. On 32 cores, before slow start, the means of fiv
 180,000, 360,000 and 1.2 million offered, and 74,000 at the first step, 120,000.
 
 With every change, and 0.1% steal, they were 87,000, 106,000, 136,000 and 120,000 at 100,000, 150,000, 300,000 and 1 million. So reads
-fail below the highest rate that the core can answer. An untested guess: the worker gives 64 first turns for each turn of a backlog,
+fail below the highest rate that the core can answer. A guess, which [led to a fix](../store/batching-under-load.md): the worker gives 64 first turns for each turn of a backlog,
 so near capacity it serves most clients one read at a time, and refuses the few that have a backlog.
 
 ## A bound on the client's queue

@@ -21,3 +21,28 @@ With 192 clients, one core failed reads at three quarters of the rate that it an
 The batch size now follows the load without a timer: the longer a pass over the clients takes, the more requests each socket holds. Below saturation no connection waits.
 
 Not built: pausing a connection until its own turn has passed. It also gives one receive for each turn, but a request then waits up to two passes instead of one.
+
+## Results
+
+One core, 192 clients, 2,000 cached pages, TLS, on a Zen 5 VM. Thousands of reads answered in a second; bold means that none failed. Each row is one run of `bench`.
+
+| Offered | 40 | 60 | 70 | 80 | 100 | 120-130 | 150-160 | 180-220 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before, beside other work | 39 | 26 | | 63 | 68 | 60 | 63 | 60-65 |
+| After, beside other work | **40** | **60** | | **80** | **100** | 116 | 96 | 104-113 |
+| Before, 24 polling load threads, 4.7% steal | **40** | | 60 | | 64 | 69 | 64 | |
+| After, the same with 3.6% steal | **40** | | **70** | | 89 | 71 | 87 | 80-81 |
+
+The three changes were not measured apart. **The goal of no failure below 90% of the peak is not met.** Another run answered 87,000 of 100,000, and then 153,000 of 160,000:
+a stall of the clients caused refusals, after which the worker served only 61,000-90,000 for three seconds. At 300,000, 600,000 and 2 million offered, the run with 3.3% steal answered
+99,000, 119,000 and 103,000. Its base load of 50,000 already filled the core, and its p99 in the third second after each overload was 3.9 ms, a failure and 12 ms.
+
+## The dip after a stall
+
+The likely cause is that backlogs still got only a fifth of the pages. A stalled client thread turns a dozen connections into backlogs, which then wait 100 ms and are refused,
+and the clients' [windows](../client/read-overload.md) shrink their batches. The 64 pages are therefore divided by the number of backlogs, down to 8. One deep pipeline gets what it got before.
+
+**That change has no measured gain yet.** Its runs had two load threads, which were the limit from 75,000 reads a second, and neither it nor 0.2.0 was reliably ahead.
+
+Built and dropped, for the same lack of evidence: refusing a full queue after 10 ms only once it has not been empty for 100 ms. A burst would then wait in its socket instead of being refused.
+It is the next thing to measure, with enough idle cores for the clients.
