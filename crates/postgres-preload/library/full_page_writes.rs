@@ -5,7 +5,7 @@
 //! removed, because a standby can resume until then. No physical stream gets WAL from before they
 //! were last turned on. See `journal/design/postgres/postgres-full-page-writes.md`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io::Write;
@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use crate::agent::send_request;
+use crate::image_scanner::ImageScanner;
 use crate::message::Request;
 use crate::report::{log_warning, raise_error};
 use crate::shared::{get_catch_up_end, get_shared_state};
@@ -185,7 +186,7 @@ pub fn prepare_connection() {
 }
 
 /// Runs before a connection or a function can start a backup, a stream or a physical slot. After a
-/// timeout, PostgreSQL refuses a read node's backup, and [`check_stream_position`] a stream.
+/// timeout, PostgreSQL refuses a read node's backup, and [`check_streamed_wal`] a stream.
 pub fn wait_for_images() {
     let start_time = Instant::now();
     record_demand();
@@ -200,11 +201,20 @@ pub fn wait_for_images() {
     }
 }
 
-/// Raises an error unless a physical stream may get the WAL at `position`.
-pub fn check_stream_position(position: u64) {
+/// Raises an error unless a physical stream may get `wal`, which starts at `position`.
+pub fn check_streamed_wal(position: u64, wal: &[u8]) {
+    thread_local!(static SCANNER: RefCell<ImageScanner> = RefCell::default());
     register_consumer();
+    // A read node streams WAL before it replays it. The state, which is read afterwards, covers the
+    // replayed WAL.
+    let has_unreplayed_change = postgres::RecoveryInProgress()
+        && SCANNER
+            .with_borrow_mut(|scanner| scanner.find_off_record(position, wal, get_segment_bytes()))
+            .is_some_and(|end| end > postgres::GetXLogReplayRecPtr(None));
     let state = get_state();
-    if !is_disabled() && (!state.is_on.load(SeqCst) || position < state.start.load(SeqCst)) {
+    let lacks_images =
+        has_unreplayed_change || !state.is_on.load(SeqCst) || position < state.start.load(SeqCst);
+    if lacks_images && !is_disabled() {
         raise_error(format!(
             "the WAL from {:X}/{:X} lacks full-page images, which a stock server needs: take a new \
              base backup while a primary runs, and give the receiver a physical replication slot",

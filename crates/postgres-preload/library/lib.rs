@@ -28,6 +28,8 @@ mod hooks;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/hot_pages.rs"]
 mod hot_pages;
+#[path = "../src/image_scanner.rs"]
+mod image_scanner;
 mod isolation;
 mod libc;
 #[allow(dead_code, reason = "the agent uses the rest")]

@@ -65,7 +65,8 @@ unsafe extern "C" fn queue_message(tag: c_char, body: *const u8, length: usize) 
         if tag as u8 == b'd' && length > HEADER_BYTES && *body == b'w' && !slots::is_decoding() {
             let start = u64::from_be_bytes(*body.add(1).cast());
             check_wal_start(start);
-            crate::full_page_writes::check_stream_position(start);
+            let wal = std::slice::from_raw_parts(body.add(HEADER_BYTES), length - HEADER_BYTES);
+            crate::full_page_writes::check_streamed_wal(start, wal);
             if start + (length - HEADER_BYTES) as u64
                 > get_shared_state().saved_position.load(SeqCst)
                 && !postgres::RecoveryInProgress()

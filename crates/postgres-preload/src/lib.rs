@@ -5,6 +5,7 @@
 //! the cluster: the agent holds every connection.
 
 pub mod hot_pages;
+pub mod image_scanner;
 pub mod log_patterns;
 pub mod message;
 pub mod page_cache;

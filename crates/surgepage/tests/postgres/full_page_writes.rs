@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Endpoint, TemporaryServer};
+use tempfile::TempDir;
 
 use crate::harness::{
     ChildGuard, TestDatabase, assert_error_contains, run_amcheck, wait_until, wait_until_true,
@@ -51,6 +52,17 @@ fn take_standby_backup(source: &Endpoint) -> Result<TemporaryServer> {
     let standby = source.take_base_backup(&["--write-recovery-conf"])?;
     standby.append_settings(&["fsync = off"])?;
     Ok(standby)
+}
+
+/// Returns a directory in which `pg_receivewal` resumes at the start of `segment_name`.
+fn create_receiver_directory(source: &Endpoint, segment_name: &str) -> Result<TempDir> {
+    let directory = tempfile::tempdir()?;
+    let partial_path = directory.path().join(format!("{segment_name}.partial"));
+    std::fs::File::create(&partial_path)?;
+    for path in [directory.path(), &partial_path] {
+        source.installation.account.take_ownership(path)?;
+    }
+    Ok(directory)
 }
 
 #[test]
@@ -129,13 +141,7 @@ fn stream_of_wal_without_images_is_refused_also_by_a_later_primary() -> Result<(
     let segment_name = primary.endpoint.run_sql("select pg_walfile_name(pg_current_wal_lsn())")?;
     primary.endpoint.run_sql("alter system set wal_keep_size = '1GB'; select pg_reload_conf()")?;
     wait_until("images are on", || has_images(&primary.endpoint))?;
-    // A receiver resumes at the start of its partial segment.
-    let directory = tempfile::tempdir()?;
-    let partial_path = directory.path().join(format!("{segment_name}.partial"));
-    std::fs::File::create(&partial_path)?;
-    for path in [directory.path(), &partial_path] {
-        database.installation.account.take_ownership(path)?;
-    }
+    let directory = create_receiver_directory(&primary.endpoint, &segment_name)?;
     for _ in 0..2 {
         let arguments = ["--no-loop", "--directory", &directory.path().to_string_lossy()];
         let result = primary.endpoint.run_program("pg_receivewal", &arguments);
@@ -144,6 +150,31 @@ fn stream_of_wal_without_images_is_refused_also_by_a_later_primary() -> Result<(
         primary.send_signal(Signal::SIGTERM);
         primary.restart(database.create_command("start"))?;
     }
+    Ok(())
+}
+
+/// After its lease has expired, a read node is in the same state for a shorter time.
+#[test]
+fn read_node_refuses_a_stream_of_wal_without_images_before_it_replays_that() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let (primary, node) = (database.start_node(&[])?, database.start_node(&["--read-node"])?);
+    let (primary, node) = (&primary.endpoint, &node.endpoint);
+    primary.run_sql(CREATE_TABLE)?;
+    primary.run_sql("select pg_create_physical_replication_slot('unused')")?;
+    remove_wal(primary)?;
+    node.wait_for_replay(primary)?;
+    node.run_sql("select pg_wal_replay_pause()")?;
+    wait_until_true(node, "select pg_get_wal_replay_pause_state() = 'paused'")?;
+    let segment_name = primary.run_sql("select pg_walfile_name(pg_current_wal_lsn())")?;
+    let directory = create_receiver_directory(node, &segment_name)?;
+    primary.run_sql("select pg_drop_replication_slot('unused')")?;
+    wait_until_off(primary)?;
+    let end = primary.run_sql("select pg_current_wal_flush_lsn()")?;
+    primary.run_sql("insert into t values (0)")?;
+    wait_until_true(node, &format!("select pg_last_wal_receive_lsn() > '{end}'"))?;
+    let path = directory.path().to_string_lossy();
+    let arguments = ["--no-loop", "--endpos", &end, "--directory", &path];
+    assert_error_contains(node.run_program("pg_receivewal", &arguments), "lacks full-page images");
     Ok(())
 }
 
