@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_ulong};
 use std::ptr::{null, null_mut};
 use std::sync::atomic::AtomicI32;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use crate::agent::send_request;
@@ -16,12 +16,16 @@ use crate::libc;
 use crate::message::Request;
 use crate::postgres::{self, Opaque};
 use crate::report::raise_error_with_code;
+use crate::shared::get_shared_state;
 
 const REPLICA: c_int = 0;
 const LATEST: c_int = 1;
 
-/// The limit on a wait without `statement_timeout`. The session's own locks may be blocking replay.
+/// The limit on a wait without `statement_timeout`.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// When a wait first checks whether the session's own locks block replay. The time then doubles,
+/// because each check takes all locks of the lock manager.
+const FIRST_LOCK_CHECK_TIME: Duration = Duration::from_millis(20);
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -34,6 +38,23 @@ const ENTRIES: &[EnumEntry; 3] = &[
     EnumEntry(c"latest".as_ptr(), LATEST, false),
     EnumEntry(null(), 0, false),
 ];
+
+/// `LockInstanceData`.
+#[repr(C)]
+struct LockInstance {
+    tag: [u32; 4],
+    held_modes: c_int,
+    awaited_mode: c_int,
+    _transaction_and_wait_start: [u64; 2],
+    process_id: u32,
+    _leader_and_fast_path: [u32; 2],
+}
+
+#[repr(C)]
+struct LockData {
+    count: c_int,
+    instances: *const LockInstance,
+}
 
 unsafe extern "C" {
     /// The first field of a `Port` is its socket.
@@ -58,6 +79,8 @@ unsafe extern "C" {
         assign_hook: extern "C" fn(c_int, Opaque),
         show_hook: Opaque,
     );
+    safe fn GetLockStatusData() -> *const LockData;
+    safe fn IsTransactionOrTransactionBlock() -> bool;
     fn MarkGUCPrefixReserved(prefix: *const c_char);
     safe fn ProcessProcSignalBarrier();
     fn ioctl(descriptor: c_int, request: c_ulong, ...) -> c_int;
@@ -68,6 +91,7 @@ enum Failure {
     Cancelled,
     LogUnreachable,
     ReplayBehind,
+    ReplayBlocked,
     FixedPosition,
 }
 
@@ -154,13 +178,20 @@ fn wait_for_saved_wal() -> Result<(), Failure> {
         milliseconds => Duration::from_millis(milliseconds as u64),
     };
     let (start_time, mut target) = (Instant::now(), None);
+    let mut lock_check_time = FIRST_LOCK_CHECK_TIME;
     while postgres::RecoveryInProgress() {
         if postgres::is_at_fixed_position() {
             return Err(Failure::FixedPosition);
         }
         target = target.or_else(|| send_request(Request::GetSavedWalEnd, &mut []).ok());
+        let is_blocked = target.is_some() && start_time.elapsed() >= lock_check_time && {
+            lock_check_time = 2 * start_time.elapsed();
+            is_blocking_replay()
+        };
         if target.is_some_and(|target| postgres::GetXLogReplayRecPtr(None) >= target) {
             break;
+        } else if is_blocked {
+            return Err(Failure::ReplayBlocked);
         }
         // SAFETY: only this process's signal handlers write the flags. Replay waits at a barrier.
         unsafe {
@@ -179,9 +210,34 @@ fn wait_for_saved_wal() -> Result<(), Failure> {
     Ok(())
 }
 
+/// Returns whether the startup process waits for a lock of this session's transaction.
+fn is_blocking_replay() -> bool {
+    if !IsTransactionOrTransactionBlock() {
+        return false;
+    }
+    // SAFETY: the result has `count` instances, and lasts as long as the current memory context.
+    let locks = unsafe {
+        let data = &*GetLockStatusData();
+        std::slice::from_raw_parts(data.instances, data.count as usize)
+    };
+    let startup_process_id = get_shared_state().startup_process_id.load(SeqCst);
+    let process_id = std::process::id();
+    // Replay takes only `AccessExclusiveLock`, which conflicts with every mode.
+    locks.iter().filter(|lock| lock.process_id == startup_process_id && lock.awaited_mode != 0).any(
+        |awaited_lock| {
+            locks.iter().any(|lock| {
+                lock.process_id == process_id
+                    && lock.held_modes != 0
+                    && lock.tag == awaited_lock.tag
+            })
+        },
+    )
+}
+
 /// Runs before a statement reads or returns anything.
 pub fn check_statement() {
     const QUERY_CANCELED: &[u8; 5] = b"57014";
+    const SERIALIZATION_FAILURE: &[u8; 5] = b"40001";
     const NOT_IN_PREREQUISITE_STATE: &[u8; 5] = b"55000";
     let Some(Err(failure)) = OUTCOME.get().filter(|_| CONSISTENCY.load(Relaxed) == LATEST) else {
         return;
@@ -193,13 +249,20 @@ pub fn check_statement() {
         Failure::ReplayBehind => {
             (QUERY_CANCELED, "replay did not reach the end of the log in time")
         }
+        Failure::ReplayBlocked => {
+            (SERIALIZATION_FAILURE, "replay waits for a lock of this transaction")
+        }
         Failure::FixedPosition => (NOT_IN_PREREQUISITE_STATE, "the node is at a fixed position"),
+    };
+    let next_step = match failure {
+        Failure::ReplayBlocked => "retry the transaction",
+        _ => "use another node or 'replica'",
     };
     raise_error_with_code(
         code,
         format!(
-            "canceling statement due to surgepage.read_consistency = 'latest': {reason}; use \
-             another node or 'replica'"
+            "canceling statement due to surgepage.read_consistency = 'latest': {reason}; \
+             {next_step}"
         ),
     );
 }

@@ -18,4 +18,7 @@ make it stale. The agent makes one call at a time for all sessions, and uses onl
 - An error inside `recv` would lose the protocol's state. So a failed wait is recorded, and the hooks that guard a primary's lease raise it.
 - TLS and large messages take several calls. `FIONREAD` before the wait counts the bytes that the wait also covers.
 - `SET ...; SELECT ...` arrives in one message, so the setting's assign hook waits too.
-- PostgreSQL does not export its flag for a recovery conflict, so a session whose own locks block replay ends its wait by a timeout.
+- A transaction's own lock can block the replay that it waits for. With only a timeout, its `COMMIT` after an `ALTER TABLE` on the primary
+  stopped the node's replay for 30 s, and the session was then terminated. The wait now reads the lock table after 20 ms, 40 ms and so on;
+  `pg_blocking_pids` failed, because it does not find the startup process. `COMMIT` and `ROLLBACK` then run, and any other statement fails with 40001.
+- A conflict with a snapshot or a buffer pin is in no lock queue, and PostgreSQL does not export its flag, so that wait still ends by a timeout.

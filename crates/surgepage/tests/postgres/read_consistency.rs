@@ -88,3 +88,24 @@ fn statement_fails_if_the_node_cannot_reach_the_end_of_the_log() -> Result<()> {
     assert_error_contains(reader.run_sql("select 1"), "the log did not answer in time");
     Ok(())
 }
+
+#[test]
+fn transaction_whose_lock_blocks_replay_does_not_wait_for_replay() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create table t as select 0 n")?;
+    let node = database.start_node(&["--read-node"])?;
+    let mut reader = Session::connect(&node.endpoint)?;
+    reader.run_sql(SET_LATEST)?;
+
+    reader.check_rows("begin; select n from t", "0")?;
+    primary.endpoint.run_sql("truncate t; insert into t values (1)")?;
+    reader.run_sql("commit")?;
+
+    reader.check_rows("begin; select n from t", "1")?;
+    primary.endpoint.run_sql("truncate t; insert into t values (2)")?;
+    let result = reader.run_sql("select n from t");
+    assert_error_contains(result, "replay waits for a lock of this transaction");
+    reader.run_sql("rollback")?;
+    reader.check_rows("select n from t", "2")
+}
