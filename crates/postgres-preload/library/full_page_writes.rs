@@ -239,8 +239,10 @@ fn has_local_demand() -> bool {
 
 /// The heartbeat worker's step on a read node.
 pub fn report_demand() {
+    // A node at a fixed position gets no new WAL, and never removes the WAL of its last consumer.
+    let has_demand = !postgres::is_at_fixed_position() && has_local_demand();
     // The worker's own request reports an unreachable agent.
-    let _ = send_request(Request::ReportImageDemand { has_demand: has_local_demand() }, &mut []);
+    let _ = send_request(Request::ReportImageDemand { has_demand }, &mut []);
 }
 
 /// The heartbeat worker's step on a primary.

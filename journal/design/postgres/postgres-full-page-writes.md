@@ -33,8 +33,14 @@ A physical stream gets no WAL from before images were last turned on. A logical 
 primary may never replay the record of the change, so that position is also in a file that metadata snapshots keep.
 PostgreSQL's own checks guard a read node's backup.
 
-A read node streams WAL before it replays it. If its lease has expired in a partition and the primary has turned images off, its
-standby gets the WAL without images that the node has received but not replayed, and is refused from then on.
+A read node streams WAL before it replays it, so its replayed state is not enough: with replay paused, `pg_receivewal` got whole segments
+without images and exited with 0. An expired lease leads to the same state. The node's WAL senders therefore follow the record boundaries
+of their streams, and refuse the message with the record that turns images off. Waiting for replay before each send would have
+stopped the standbys of a paused or delayed node.
+
+A backup without a primary, or at a fixed position, cannot be allowed in WAL without images. Its pages are newer than its checkpoint, which is
+the [crash](../../bugs/postgres/bug-pgmove-read-node-backup-crashes-stock.md) that images prevent. It would need a checkpoint that the log lacks.
+A node at a fixed position requests no images: it removes no WAL, so one attempt at a backup kept them on until the node stopped.
 
 ## A wrong test
 

@@ -179,6 +179,21 @@ fn read_node_refuses_a_stream_of_wal_without_images_before_it_replays_that() -> 
 }
 
 #[test]
+fn node_at_a_fixed_position_requests_no_images() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql(CREATE_TABLE)?;
+    wait_until_off(&primary.endpoint)?;
+    let lsn = primary.endpoint.run_sql("select pg_current_wal_flush_lsn()")?;
+    let node = database.start_node(&["--lsn", &lsn])?;
+    assert_error_contains(take_standby_backup(&node.endpoint), "full_page_writes=off");
+    // A request would reach the primary within 350 ms.
+    node.endpoint.run_sql("select pg_sleep(1)")?;
+    assert!(!has_images(&primary.endpoint)?);
+    Ok(())
+}
+
+#[test]
 fn explicit_setting_has_its_stock_meaning() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let node = database.start_node(&[])?;
