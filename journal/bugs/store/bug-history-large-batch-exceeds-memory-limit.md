@@ -27,8 +27,11 @@ every compute node needs the newest ones.
 | Write the state of pages with history to disk | Ingest, transfers, repairs and recovery would all have to wait for it. It would not cover temporary files, whose stripes and sizes are history too. |
 | **Drop the oldest history** | Chosen. If every copy overflows, those positions are unreadable on page servers before `history` has passed. |
 
+The two batches above were readable 8 and 21 s after they were saved. The history that remains still causes pushback, so the second was saved only after 60 s.
+The first version of the test expected no such wait, and failed.
+
 One position is indexed in one step, so the leader refuses over 4 MiB of page records at a position. Indexing part of a position would need a commit
 to wait for the rest, or a restart to skip that part.
 
-- **Test:** `batches_whose_history_exceeds_the_memory_limit_are_readable_before_it_expires`, `smaller_server_catches_up_with_a_shorter_history`,
+- **Test:** `batch_whose_history_exceeds_the_memory_limit_is_readable_before_it_expires`, `smaller_server_catches_up_with_a_shorter_history`,
   `position_whose_records_exceed_the_limit_is_refused`.
