@@ -7,6 +7,10 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = Cluster.run_seeds(0..400).unwrap_or_else(|violation| panic!("{violation}"));
     for name in [
         "catch-up from disk",
+        "conflict: changed page",
+        "conflict: reserved page",
+        "conflict: unknown history",
+        "saved conditional append",
         "disks attested",
         "exit on a disk error",
         "damaged log discarded",
@@ -68,6 +72,9 @@ fn planted_bugs_are_detected() {
     use surgepage_protocol::planted_bug::{PlantedBug, set_planted_bug};
 
     for bug in [
+        PlantedBug::ForgetChangesOfEarlierTerms,
+        PlantedBug::IgnoreTruncationAsChange,
+        PlantedBug::ForgetConflicts,
         PlantedBug::AcknowledgeBeforeSync,
         PlantedBug::ServeUncommittedLog,
         PlantedBug::TrimEarly,

@@ -178,8 +178,9 @@ impl RoundIo for RoundContext<'_> {
             socket.send_frames(world, |output| WatchLoad {}.encode(output, WATCH_LOAD_REQUEST_ID));
             socket
         });
+        let kind = [FrameKind::GetPages, FrameKind::GetPageVersions][request_id as usize % 2];
         let message = GetPages { position, epoch, wait_timeout: Duration::MAX, page_ids };
-        socket.send_frames(world, |output| message.encode(output, request_id));
+        socket.send_frames(world, |output| message.encode_as(kind, output, request_id));
         channel.socket.replace(Some(socket));
         channel.requests.borrow_mut().retain(|_, replies| replies.strong_count() > 0);
         channel.requests.borrow_mut().insert(request_id, Rc::downgrade(&replies));

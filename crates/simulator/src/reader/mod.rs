@@ -168,12 +168,12 @@ impl SimulatedReader {
             let Some(result) = self.advance_round(read, environment) else { return false };
             for slot in read.slots.extract_if(.., |slot| slot.body.is_some()) {
                 environment.world.count_occurrence("page checked");
-                environment.pages.check_page(
-                    slot.page_id,
-                    position,
-                    epoch,
-                    slot.into_page().as_deref(),
-                );
+                let (page_id, last_change) = (slot.page_id, slot.find_last_change());
+                let page = slot.into_page();
+                // Each record changes the page's digest, so an equal page has had none in between.
+                for position in last_change.into_iter().chain([position]) {
+                    environment.pages.check_page(page_id, position, epoch, page.as_deref());
+                }
             }
             let Err(RoundFailure { error, is_retryable }) = result else { continue };
             (read.next_round_time, self.channels.needs_map_refresh) = (now + RETRY_DELAY, true);
