@@ -264,9 +264,16 @@ impl<Sink: OutcomeSink> Window<Sink> {
             }
             _ => false,
         };
+        // A delayed copy of an invalid conditional append may still use its sequence number: the
+        // cluster version may have risen, and a conflict precedes the batch's validation.
+        let may_be_decided = matches!(cause, ServiceError::Invalid { .. })
+            && self.entries.front().is_some_and(|entry| entry.submission.condition.is_some());
         for (sequence, entry) in (self.first_sequence..).zip(std::mem::take(&mut self.entries)) {
             let cause = cause.clone();
             let error = match is_conclusive {
+                _ if may_be_decided && sequence <= self.last_ambiguous_sequence => {
+                    ClientError::OutcomeUnknown { cause }
+                }
                 true if sequence > self.first_sequence => ClientError::Aborted { cause },
                 false if sequence <= self.last_ambiguous_sequence => {
                     ClientError::OutcomeUnknown { cause }

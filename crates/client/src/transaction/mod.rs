@@ -52,8 +52,9 @@ impl Client {
     ///
     /// An error of `function` saves nothing, and is returned. There is no time limit, but the
     /// oldest transaction on a page has precedence. One that takes longer than the leader remembers
-    /// changes fails with [`ServiceError::Conflict`]. After [`ClientError::OutcomeUnknown`], or if
-    /// the call is cancelled, the transaction may have been saved.
+    /// changes fails with [`ServiceError::Conflict`], and one whose sessions the leader keeps closing
+    /// with [`ServiceError::Fenced`]. After [`ClientError::OutcomeUnknown`], or if the call is
+    /// cancelled, the transaction may have been saved.
     ///
     /// The client's transactions share one [`crate::Writer`], which the first commit opens.
     pub async fn run_transaction<T, E: From<ClientError>, Call: Future<Output = Result<T, E>>>(

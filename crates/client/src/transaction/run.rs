@@ -17,6 +17,10 @@ use crate::{Client, ClientError, Writer};
 /// saves a commit's time. The leader then checks its reads, also if it writes nothing.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_millis(1);
 
+/// A transaction fails once this many of its sessions have ended without its commit. The leader closes
+/// every session that sends a batch whose new pages do not fit in an index.
+const MAX_ENDED_SESSIONS: u32 = 3;
+
 #[derive(Default)]
 pub(crate) struct TransactionWriter {
     writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
@@ -53,6 +57,7 @@ pub struct TransactionRun {
     priority: Option<Priority>,
     next_snapshot: Snapshot,
     attempt: Option<OpenAttempt>,
+    ended_session_count: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -80,8 +85,15 @@ impl TransactionRun {
             Some((saved, time)) if time.elapsed() < MAX_SNAPSHOT_AGE => Snapshot::Recent(saved),
             _ => Snapshot::Delayed(Duration::ZERO),
         };
-        let (policy, priority, attempt) = Default::default();
-        Self { client: client.clone(), policy, priority, next_snapshot, attempt }
+        let (policy, priority, attempt, ended_session_count) = Default::default();
+        Self {
+            client: client.clone(),
+            policy,
+            priority,
+            next_snapshot,
+            attempt,
+            ended_session_count,
+        }
     }
 
     /// Returns how many attempts were refused.
@@ -184,7 +196,11 @@ impl TransactionRun {
                 current_writer.take_if(|current| Arc::ptr_eq(current, &writer));
                 let may_be_saved =
                     has_records && matches!(error, ClientError::OutcomeUnknown { .. });
-                if may_be_saved { Err(error) } else { Ok(None) }
+                self.ended_session_count += 1;
+                match may_be_saved || self.ended_session_count >= MAX_ENDED_SESSIONS {
+                    true => Err(error),
+                    false => Ok(None),
+                }
             }
             Err(error) => Err(error),
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use surgepage_client::{Appended, ClientError, Position, ServiceError};
+use surgepage_client::{AppendCondition, Appended, ClientError, Position, ServiceError};
 use surgepage_protocol::frame::WHOLE_REQUEST;
 use surgepage_protocol::message::{Append, MAX_APPENDS_IN_FLIGHT};
 
@@ -57,6 +57,32 @@ async fn fencing_after_a_lost_reply_is_an_unknown_outcome() {
     let outcome = cluster.run_with(writer.append(vec![1]), handle_request).await;
     assert_eq!(outcome, Err(ClientError::OutcomeUnknown { cause: cause.clone() }));
     assert_eq!(writer.append(vec![2]).await, Err(cause.into()));
+}
+
+/// A delayed copy may arrive after the cluster version has risen, or conflict before its validation.
+#[tokio::test]
+async fn invalid_conditional_append_after_a_lost_reply_is_an_unknown_outcome() {
+    let mut cluster = MockCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let cause = ServiceError::invalid("version 3 is required");
+    let scenario = async {
+        let first = writer.submit_if(vec![1], None, Some(AppendCondition::default())).await;
+        let second = writer.submit(vec![2], None).await;
+        [first.unwrap().await, second.unwrap().await]
+    };
+    let mut request_count = 0;
+    let handle_request = |request: Request| {
+        request_count += 1;
+        match request_count {
+            1 => {}
+            2 => request.send_error(WHOLE_REQUEST, ServiceError::unavailable("deposed")),
+            _ => request.send_error(WHOLE_REQUEST, cause.clone()),
+        }
+    };
+    let expected = Err(ClientError::OutcomeUnknown { cause: cause.clone() });
+    assert_eq!(cluster.run_with(scenario, handle_request).await, [expected.clone(), expected]);
+    let result = writer.append(vec![3]).await;
+    assert!(matches!(result, Err(ClientError::Service(ServiceError::Fenced { .. }))), "{result:?}");
 }
 
 #[tokio::test]

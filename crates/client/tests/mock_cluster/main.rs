@@ -5,6 +5,7 @@ mod epochs;
 mod leases;
 mod reads;
 mod subscriptions;
+mod transactions;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
