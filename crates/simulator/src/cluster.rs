@@ -62,6 +62,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(seed: u64, is_traced: bool) -> Self {
+        let (moves_replica, keeps_leader) = ((300..400).contains(&(seed % 440)), seed % 440 >= 400);
         let mut random = fastrand::Rng::with_seed(seed);
         let mut world = World::new(draw_config(&mut random), random, is_traced);
         let (replica_count, server_count) =
@@ -85,9 +86,12 @@ impl Cluster {
             reader: SimulatedReader::new(damaged_server_index, &mut world),
             servers,
             // Without an archive, the operator may have to empty both copies of a shard.
-            forced_recovery: if replica_count > 1 && !world.config.no_archive && world.random.bool()
+            forced_recovery: if replica_count > 1
+                && !world.config.no_archive
+                && (keeps_leader || world.random.bool())
             {
-                ForcedRecovery::Planned(FAULT_PHASE_DURATION.mul_f64(world.random.f64()))
+                let time = FAULT_PHASE_DURATION.mul_f64(world.random.f64());
+                ForcedRecovery::Planned { time, keeps_leader }
             } else {
                 ForcedRecovery::Finished
             },
@@ -95,7 +99,7 @@ impl Cluster {
             moves_shards: world.random.bool(),
             log: LogChecker::new(world.config.start_position),
             archive_objects: ArchiveObjects::new(seed, world.config.start_position),
-            faults: FaultInjector::new(seed % 400 >= 300, &mut world),
+            faults: FaultInjector::new(moves_replica, &mut world),
             max_fault_interval_micros: [100_000, 400_000, 1_500_000][world.random.usize(..3)],
             server_fault_probability: [0.02, 0.15, 0.6][world.random.usize(..3)],
             // Only a long run writes enough for a store to compact its journal.

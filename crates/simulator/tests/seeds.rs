@@ -4,7 +4,7 @@ use surgepage_simulator::Simulation::Cluster;
 
 #[test]
 fn seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let summary = Cluster.run_seeds(0..400).unwrap_or_else(|violation| panic!("{violation}"));
+    let summary = Cluster.run_seeds(0..440).unwrap_or_else(|violation| panic!("{violation}"));
     for name in [
         "catch-up from disk",
         "conflict: changed page",
@@ -101,8 +101,13 @@ fn planted_bugs_are_detected() {
         PlantedBug::IgnoreOriginTerm,
     ] {
         // These seeds pass without a planted bug, as the test above shows.
-        // Replicas move only in the last hundred.
-        let seeds = if bug == PlantedBug::CountReplacedDisk { 300..400 } else { 0..300 };
+        let seeds = match bug {
+            // Replicas move in these.
+            PlantedBug::CountReplacedDisk => 300..400,
+            // In these, a forced recovery continues the log of a deposed leader.
+            PlantedBug::IgnoreOriginTerm => 400..440,
+            _ => 0..300,
+        };
         let violation = seeds.into_par_iter().find_map_any(|seed| {
             set_planted_bug(Some(bug));
             let result = Cluster.run_seed(seed, false);

@@ -19,8 +19,12 @@ use crate::world::{MAX_PACKET_DELAY, World};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ForcedRecovery {
-    /// It starts at the first chance after this time.
-    Planned(Duration),
+    /// It starts at the first chance after `time`. With `keeps_leader`, the survivor is a leader, and
+    /// the others have time to replace its unsaved entries.
+    Planned {
+        time: Duration,
+        keeps_leader: bool,
+    },
     /// The replica `survivor` is cut off, and the others save more log until `wipe_time`.
     Diverging {
         survivor: usize,
@@ -59,7 +63,7 @@ impl ForcedRecovery {
 
     /// Returns whether the log service has no redundancy for other faults, and the archive stands still.
     pub fn is_running(self) -> bool {
-        !matches!(self, Self::Planned(_) | Self::Finished)
+        !matches!(self, Self::Planned { .. } | Self::Finished)
     }
 
     /// Takes the next step if it is due. If that ends the log's epoch, it returns the log's end.
@@ -71,19 +75,24 @@ impl ForcedRecovery {
         world: &mut World,
     ) -> Option<Position> {
         match *self {
-            Self::Planned(time) if world.now >= time => {
+            Self::Planned { time, keeps_leader } if world.now >= time => {
                 let survivor = world.draw_replica();
                 if let Some(replica) = replicas[survivor].get_replica()
+                    && (!keeps_leader || replica.is_leader())
                     && !replicas[survivor].disk.lock_state().was_damaged
                     && Some(replica.get_epoch()) == log.epoch
                     && replica.get_log().get_stable_index() >= log.find_index(log.archived)
                     && log.archived > world.config.start_position
                 {
                     world.write_trace(format_args!("replica {survivor} will be the only survivor"));
+                    if keeps_leader {
+                        heal_faults(replicas, world);
+                    }
                     world.isolate_replica(survivor);
                     // Workers then hear of the lost log without receiving it, and need no rebuild.
                     world.network.are_log_streams_stalled = world.draw_bool(0.7);
-                    let wipe_time = world.now + Duration::from_millis(world.random.u64(..1000));
+                    let delay_millis = world.random.u64(..1000) + 2000 * u64::from(keeps_leader);
+                    let wipe_time = world.now + Duration::from_millis(delay_millis);
                     *self = Self::Diverging { survivor, wipe_time };
                 }
             }
