@@ -150,6 +150,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [What deletes, trims or overwrites](reviews/deletions.md)
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)
+- [A model's test of transactions and caches on real processes](reviews/transactions-test.md)
 - [Open bugs and leads](reviews/open-bugs-and-leads.md)
 - [Suspicions about PostgreSQL that lost no data](reviews/postgres-promotion-leads.md)
 - [Intermittent failures of the PostgreSQL tests](reviews/postgres-test-races.md)

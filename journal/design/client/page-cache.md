@@ -43,4 +43,14 @@ So far it has run only on saturated CPUs, at a load average of 100, where 48 cli
 | At most four feeds from the replicas | 2 in eight of nine samples, and 4 in one |
 | Reads spared | 0.2-0.4%, with reads that took 130-180 ms at p50. That says little about a machine with spare CPU. |
 
-A third run, at 35 MB/s, ended with a timeout that I did not trace. The burst itself is not measured.
+At 35 MB/s and 25,000 reads a second on 50,000 pages, at a load average of 70-77, three alternating runs of 6 s gave:
+
+| 48 clients | MB/s | Read p50 | Clients' CPU | Hits | Most feeds from the replicas |
+|---|---|---|---|---|---|
+| Without caches | 34.0-34.7 | 10-15 ms | 5.2-6.4 s | | |
+| With 16 MiB each | 15.7-24.9 | 470-665 ms | 15.4-16.7 s | 1.4-1.5% | 3, 8 and 11 |
+
+No page was stale. The feed costs each client about 130 ns for each record, which would be a third of a core in the burst. A cache of 1 byte
+slows the run as much, and 8 clients keep the rate, so the likely cause is that CPU time on a saturated machine. Members that lag fall back to the
+replicas, which misses the goal of four feeds. Two other runs failed, with a timeout and with an unconfirmed epoch. Hits are rare because
+pages change ten times as often as all clients together read them. The burst itself is not measured.
