@@ -4,11 +4,12 @@ use surgepage_archive::ArchiveError;
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalCutter};
+use surgepage_postgres_preload::message::AUTO_CONFIGURATION_PATH;
 use tempfile::TempDir;
 
 use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::{LogReader, find_last_record_end};
-use crate::snapshot::{LocalObjects, MetadataStore, Snapshot, is_damage};
+use crate::snapshot::{Contents, LocalObjects, MetadataStore, Snapshot, is_damage};
 use crate::xlog_record::WalSummary;
 
 /// The largest object into which a restore joins batches of WAL.
@@ -171,6 +172,19 @@ impl RestoredDatabase {
             }
         }
         Ok(Some(cutter.get_position()))
+    }
+
+    /// Keeps the copy's subscriptions from running. They name the source's slots on their publishers,
+    /// so the source would miss every change that they receive.
+    pub async fn disable_subscriptions(&mut self) -> Result<()> {
+        let files = &mut self.snapshot.user_files;
+        let mut text = match files.get(AUTO_CONFIGURATION_PATH) {
+            Some(contents) => self.source.read_file(contents).await?,
+            None => Vec::new(),
+        };
+        text.extend_from_slice(b"\nmax_logical_replication_workers = '0'\n");
+        files.insert(AUTO_CONFIGURATION_PATH.to_owned(), Contents::from_bytes(&text)?);
+        Ok(())
     }
 
     /// Writes the snapshot and its WAL to the archive of `target`, whose pages are restored.

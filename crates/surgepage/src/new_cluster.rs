@@ -39,7 +39,7 @@ pub struct NewCluster {
     pub source: Archive,
     pub config: ClusterConfig,
     pub config_path: PathBuf,
-    database: Option<RestoredDatabase>,
+    pub database: Option<RestoredDatabase>,
 }
 
 impl NewClusterArguments {

@@ -1,5 +1,6 @@
 //! State outside relation pages: configuration, user files, unlogged tables and snapshots.
 
+mod branches;
 mod configuration;
 mod damage;
 mod failed_start;
@@ -133,12 +134,22 @@ pub fn check_restored_primary(
     position: Position,
     check_node: impl FnOnce(&NodeProcess) -> Result<()>,
 ) -> Result<()> {
+    check_copied_primary(database, &["restore"], position, check_node)
+}
+
+/// Like [`check_restored_primary`], with any `subcommand` that creates a cluster at a position.
+fn check_copied_primary(
+    database: &TestDatabase,
+    subcommand: &[&str],
+    position: Position,
+    check_node: impl FnOnce(&NodeProcess) -> Result<()>,
+) -> Result<()> {
     wait_until_restorable(database, position)?;
     let directory = tempfile::tempdir()?;
     let path = directory.path().to_str().context("the path is not UTF-8")?;
     run_cluster_command(
         database,
-        &["restore", "--position", &position.to_string(), "--dir", path],
+        &[subcommand, &["--position", &position.to_string(), "--dir", path]].concat(),
     )?;
     let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.path())?;
     cluster.replace_ports()?;
