@@ -125,7 +125,7 @@ impl Run {
         drop(target);
         fs::remove_dir_all(&target_directory)?;
 
-        let restore = format!("restore --wait --dir target --position {position}");
+        let restore = format!("restore --dir target --position {position}");
         measure_step("restore", self.run_command(&source, &restore)).await?;
         let target = LocalCluster::open(&self.binary, &target_directory)?;
         check_cluster("first start after the restore", &target, &expected).await

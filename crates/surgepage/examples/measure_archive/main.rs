@@ -80,7 +80,7 @@ async fn main() -> Result<()> {
     }
     measurement.time_new_cluster(&source, &["branch", "create"]).await?;
     source.kill_all();
-    measurement.time_new_cluster(&source, &["restore"]).await
+    measurement.time_new_cluster(&source, &["restore", "--no-wait"]).await
 }
 
 fn format_latencies(mut latencies: Vec<Duration>) -> String {

@@ -18,9 +18,8 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Create a new cluster from the pages of an archived position
 ///
-/// It only reads the source's archive. The new cluster serves at once, and its log continues from
-/// the position. Its page servers copy the pages, and `status` shows restore_incomplete until they
-/// no longer need the source. The command can be repeated.
+/// It only reads the source's archive, and returns once it has copied and verified every page. The
+/// new cluster's log continues from the position. Run the same command again to resume it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     surgepage restore --cluster cluster.toml --position 8200000 --dir restored\n  \
@@ -28,10 +27,12 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Arguments {
     #[command(flatten)]
     new_cluster: NewClusterArguments,
-    /// Copy the pages here, and return once the new cluster is independent of the source
+    /// Serve at once, while the page servers copy the pages. The cluster then takes writes before
+    /// anything has verified the source's objects, and needs those while `status` shows
+    /// restore_incomplete
     #[arg(long)]
-    wait: bool,
-    /// Holds the log since the last snapshots during that copy [default: the target's directory]
+    no_wait: bool,
+    /// Holds the log since the last snapshots during the copy [default: the target's directory]
     #[arg(long = "scratch-dir", value_name = "DIR")]
     scratch_directory: Option<PathBuf>,
     #[command(flatten)]
@@ -50,7 +51,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (cluster, start_time) = (arguments.new_cluster.prepare_cluster().await?, Instant::now());
     let NewCluster { source_config, source, config, config_path, .. } = &cluster;
     let (position, source_url) = (config.start_position, source.get_url().to_owned());
-    let mut is_independent = arguments.wait || may_expire_soon(&cluster).await?;
+    let mut is_independent = !arguments.no_wait || may_expire_soon(&cluster).await?;
     if !is_independent {
         let archive = link_restore(source, config).await?;
         is_independent = archive.get_source().is_none() || !archive.can_serve_from_source();

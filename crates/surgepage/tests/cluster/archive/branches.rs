@@ -77,7 +77,7 @@ async fn branch_takes_its_own_writes_and_loads_its_pages_only_when_detached() {
 async fn restore_of_a_dead_source_serves_at_once_and_becomes_independent() {
     let (source, mut history) = start_with_history(3 << 20).await;
     source.kill_all();
-    let restored = create_target(&source, &history, &["restore"]);
+    let restored = create_target(&source, &history, &["restore", "--no-wait"]);
     assert!(!restored.directory.path().join("archive/manifests").exists());
     restored.start_all().unwrap();
     let client = restored.connect();
@@ -93,4 +93,26 @@ async fn restore_of_a_dead_source_serves_at_once_and_becomes_independent() {
     PAGE_SERVERS.into_iter().for_each(|node| restored.wipe(node).unwrap());
     restored.start_all().unwrap();
     append_and_compare(&client, &mut history, 200_000).await;
+}
+
+#[tokio::test]
+async fn plain_restore_finds_damage_before_its_cluster_can_take_writes() {
+    let (source, history) = start_with_history(50_000).await;
+    source.kill_all();
+    let archive_path = source.directory.path().join("archive");
+    for directory in fs::read_dir(archive_path.join("log")).unwrap() {
+        for segment in fs::read_dir(directory.unwrap().path()).unwrap() {
+            let path = segment.unwrap().path();
+            let mut contents = fs::read(&path).unwrap();
+            let index = contents.len() / 2;
+            contents[index] ^= 1;
+            fs::write(path, contents).unwrap();
+        }
+    }
+    let target = TestCluster::create(ClusterLayout::default(), shorten_intervals);
+    let (position, path) = (history.end.to_string(), target.get_config_path());
+    source
+        .run_command(&["restore", "--position", &position, "--target", path.to_str().unwrap()])
+        .expect_error(1, "log/");
+    assert!(Archive::open(&ClusterConfig::load(&path).unwrap()).await.is_err());
 }

@@ -93,10 +93,17 @@ async fn start_old_cluster(release: &str) -> (UpgradedCluster, WrittenPages) {
     (cluster, pages)
 }
 
-/// Restores a new cluster at `position`, and checks its pages.
-async fn check_restore(cluster: &UpgradedCluster, pages: &WrittenPages, position: Position) {
-    let directory = cluster.directory.path().join(format!("restored-{position}"));
-    let arguments = ["restore", "--position", &position.to_string()];
+/// Restores a new cluster at `position` with `options`, and checks its pages.
+async fn check_restore(
+    cluster: &UpgradedCluster,
+    pages: &WrittenPages,
+    position: Position,
+    options: &[&str],
+) {
+    let directory =
+        cluster.directory.path().join(format!("restored-{position}{}", options.concat()));
+    let position_text = position.to_string();
+    let arguments = [&["restore", "--position", &position_text], options].concat();
     run_command(cluster.create_command(BINARY, &arguments).arg("--dir").arg(&directory)).unwrap();
     let mut restored = LocalCluster::open(BINARY.as_ref(), &directory).unwrap();
     restored.replace_ports().unwrap();
@@ -128,7 +135,7 @@ async fn check_upgraded_cluster(cluster: &UpgradedCluster, mut pages: WrittenPag
 
     wait_until_archived(&client, pages.history.end).await;
     for position in [pages.positions[0], pages.history.end] {
-        check_restore(cluster, &pages, position).await;
+        check_restore(cluster, &pages, position, &[]).await;
     }
     cluster.current.kill_all();
     cluster.rebuild_page_servers().await;
@@ -143,7 +150,8 @@ async fn check_stored_data(release: &str) {
     pages.append_with_old_binary(&cluster, 100_000).await;
     cluster.old.kill_all();
 
-    check_restore(&cluster, &pages, archived).await;
+    check_restore(&cluster, &pages, archived, &[]).await;
+    check_restore(&cluster, &pages, archived, &["--no-wait"]).await;
     cluster.start_current_nodes().await;
     check_upgraded_cluster(&cluster, pages).await;
 }
