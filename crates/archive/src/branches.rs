@@ -5,6 +5,7 @@
 //!
 //! A new pin races with retention. Each side writes its own object, the pin or the retention's start,
 //! before it reads the other's. So either retention sees the pin, or the branch is refused.
+//! A pass that cannot write deletes a marker instead.
 
 use std::time::SystemTime;
 
@@ -71,10 +72,12 @@ impl Archive {
     /// Makes the new cluster `target` a branch at its `start_position`. It can be repeated.
     pub async fn create_branch(&self, target: &ClusterConfig) -> Result<(), ArchiveError> {
         let lineage = self.read_lineage().await?;
-        if !lineage.names_origins && lineage.get_epoch() != ANY_EPOCH {
+        // Release 0.1.0 records no owner, and no release before 0.3.0 a creation time.
+        let is_unused = lineage.get_epoch() == ANY_EPOCH && self.identity.creation_time.is_some();
+        if !lineage.names_origins && !is_unused {
             return Err(ArchiveError::Invalid(
-                "a log replica of release 0.2.0 would ignore the branch's pin; finish the upgrade, \
-                 or use `restore`".to_owned(),
+                "a log replica of release 0.2.0 or older would ignore the branch's pin; finish the \
+                 upgrade, or use `restore`".to_owned(),
             ));
         }
         let (position, id) = (target.start_position, target.cluster_id);
@@ -88,8 +91,10 @@ impl Archive {
         }
         let link_branch = async {
             // An earlier run may have crashed before this check, but then it has not linked the branch.
-            if position < self.find_retention_start().await? && Self::open(target).await.is_err() {
-                return Err(ArchiveError::Expired { requested: position });
+            if let Err(error) = self.check_pin_is_timely(position).await
+                && Self::open(target).await.is_err()
+            {
+                return Err(error);
             }
             self.check_sources(position).await?;
             self.link_target(target, true).await

@@ -33,6 +33,12 @@ pub enum ArchiveError {
          create` replaces a lost one"
     )]
     NotCreated { url: String },
+    /// The archive from which a branch or a restore reads has no `identity` object.
+    #[error(
+        "the source archive at {url} is missing, and this cluster has not copied its pages; mount \
+         it, or put it back"
+    )]
+    MissingSource { url: String },
     /// The prefix belongs to another cluster.
     #[error(
         "the archive belongs to cluster {owner}, but cluster_id is {cluster_id}: give each \
@@ -109,7 +115,10 @@ impl ArchiveError {
 
     /// Returns whether the store has not answered, so that the same request can succeed later.
     pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Store(_) | Self::Timeout(_) | Self::File { .. })
+        matches!(
+            self,
+            Self::Store(_) | Self::Timeout(_) | Self::File { .. } | Self::MissingSource { .. }
+        )
     }
 
     pub(crate) fn missing_table() -> Self {

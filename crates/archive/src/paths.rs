@@ -19,4 +19,4 @@ pub(crate) const DATA_DIRECTORIES: [&str; 11] = [
     "shard-log",
     "staging",
 ];
-pub(crate) const TOP_LEVEL_OBJECTS: [&str; 2] = ["ages", "log-start"];
+pub(crate) const TOP_LEVEL_OBJECTS: [&str; 3] = ["ages", "ages-current", "log-start"];

@@ -29,6 +29,9 @@ const SAMPLE_COUNT: u32 = 200;
 const PIN_DIRECTORY: &str = "pins";
 const AGES_PATH: &str = "ages";
 
+/// Exists only while no pass deletes past the `retention_start` in [`AGES_PATH`].
+const AGES_CURRENT_PATH: &str = "ages-current";
+
 /// How many leaders' last additions of time are remembered.
 const MAX_ADDED_TIME_COUNT: usize = 8;
 
@@ -102,6 +105,25 @@ impl Archive {
         Ok(self.read_ages().await?.retention_start)
     }
 
+    /// Fails if a pass that has not seen the pin of `position`, which must exist, may expire it.
+    pub(crate) async fn check_pin_is_timely(&self, position: Position) -> Result<(), ArchiveError> {
+        let is_current = self.has_marker(AGES_CURRENT_PATH).await?;
+        let Ages { retention_start, log_ends, .. } = self.read_ages().await?;
+        if position < retention_start {
+            return Err(ArchiveError::Expired { requested: position });
+        }
+        // Only a recorded end of the log can expire.
+        match log_ends.last() {
+            Some((end, _)) if !is_current && position < *end => {
+                Err(ArchiveError::Invalid(format!(
+                    "the last retention pass has not recorded what it expires, so no position before \
+                 {end} can be pinned; retry once a pass has succeeded, or use `restore`"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Applies the retention. Positions from `protected` on stay restorable regardless.
     ///
     /// `unrecorded_time` is reset once it is recorded.
@@ -115,9 +137,13 @@ impl Archive {
         self.read_pins(&mut ages.pins).await?;
         ages.advance_time(unrecorded_time, self.find_log_end().await?, self.config.retention);
         self.delete_abandoned(&mut ages.unpublished_objects).await?;
-        let write_result = self.write_json(&AGES_PATH.into(), &ages, PutMode::Overwrite).await;
+        let mut write_result = self.write_json(&AGES_PATH.into(), &ages, PutMode::Overwrite).await;
         if write_result.is_ok() {
             *unrecorded_time = UnrecordedTime::default();
+            write_result =
+                self.write_body(&AGES_CURRENT_PATH.into(), &[], PutMode::Overwrite).await;
+        } else {
+            self.backend.delete(&AGES_CURRENT_PATH.into()).await?;
         }
         let wal_pin = format!("{PIN_DIRECTORY}/{}-wal", self.identity.record_format);
         let wal_start = ages.pins.remove(&wal_pin).unwrap_or(Position::MAX);

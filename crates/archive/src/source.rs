@@ -108,7 +108,10 @@ impl Archive {
     /// Opens the source read-only, if there is one. Its reads count as this archive's.
     pub(crate) async fn open_source(&self) -> Result<Option<Self>, ArchiveError> {
         let Some(link) = &self.source else { return Ok(None) };
-        let mut source = Self::open_read_only(&link.address.to_config()).await?;
+        let mut source = match Self::open_read_only(&link.address.to_config()).await {
+            Err(ArchiveError::NotCreated { url }) => Err(ArchiveError::MissingSource { url }),
+            result => result,
+        }?;
         if source.get_id() != link.archive_id {
             let url = &link.address.archive.url;
             return Err(ArchiveError::Invalid(format!(

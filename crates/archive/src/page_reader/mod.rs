@@ -25,9 +25,6 @@ use self::snapshots::SnapshotListing;
 use crate::page_index::{Entry, EntryList, Key, RunName, SortedLog};
 use crate::{Archive, ArchiveError, SegmentRange};
 
-/// How often a read starts again because objects were replaced or are damaged.
-const MAX_RETRY_COUNT: usize = 8;
-
 /// How many parts of the log are sorted at once. Each can take tens of megabytes.
 const MAX_SORTS_IN_FLIGHT: usize = 3;
 
@@ -237,10 +234,10 @@ impl PageReader {
         &self,
         mut read: impl AsyncFnMut() -> Result<T, ArchiveError>,
     ) -> Result<T, ArchiveError> {
-        let mut has_listed_again = false;
-        for _ in 0..MAX_RETRY_COUNT {
+        let (mut has_listed_again, mut failed_runs) = (false, BTreeSet::new());
+        loop {
             match read().await {
-                Err(ArchiveError::UnusableRun { run, .. }) => {
+                Err(ArchiveError::UnusableRun { run, .. }) if failed_runs.insert(run) => {
                     self.unusable_runs.lock().expect("no holder of the lock panics").insert(run);
                 }
                 // Since the listing, newer snapshots may have replaced old ones, or the source.
@@ -252,10 +249,10 @@ impl PageReader {
             }
             self.expire_run_listing().await;
         }
-        read().await
     }
 
     /// Returns a position after `requested`, which has expired, from which reads succeed.
+    /// It fails if `requested` has not expired, but lacks a snapshot.
     pub async fn find_oldest_position(
         &self,
         requested: Position,
@@ -272,7 +269,10 @@ impl PageReader {
             }
             _ => {
                 let range = archive.find_restorable_range().await?;
-                Ok(range.oldest.unwrap_or(range.newest).max(requested + 1))
+                let oldest = Some(range.oldest.unwrap_or(range.newest));
+                oldest
+                    .filter(|oldest| *oldest > requested)
+                    .ok_or(ArchiveError::NoSnapshot { requested })
             }
         }
     }

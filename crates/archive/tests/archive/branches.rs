@@ -130,6 +130,40 @@ async fn branch_outside_the_retention_is_refused_and_leaves_no_pin() -> Result<(
 }
 
 #[tokio::test]
+async fn branch_is_refused_where_a_pass_that_cannot_write_may_delete() -> Result<()> {
+    let parent = create_parent().await?;
+    parent.archive.delete_expired(&mut Duration::ZERO.into(), Position::MAX).await?;
+    let staging_path = parent.directory.path().join("archive/staging");
+    fs::remove_dir(&staging_path)?;
+    fs::write(&staging_path, [])?;
+    // With `protected` = 0, the archive is as that pass leaves it after it has listed the pins.
+    let mut unrecorded_time = Duration::from_hours(30 * 24).into();
+    assert!(parent.archive.delete_expired(&mut unrecorded_time, Position(0)).await.is_err());
+    fs::remove_file(&staging_path)?;
+    assert_error(parent.create_branch(650, 8, 1).await, "has not recorded what it expires");
+    assert!(parent.archive.list_branches().await?.is_empty());
+    parent.create_branch(RECORD_COUNT, 8, 1).await?;
+
+    // The next leader lacks the unrecorded time, so the position is inside its retention.
+    parent.archive.delete_expired(&mut Duration::ZERO.into(), Position::MAX).await?;
+    assert_cluster_matches(&parent.create_branch(650, 8, 1).await?, &[650]).await
+}
+
+#[tokio::test]
+async fn unmounted_parent_is_an_outage_that_suggests_no_new_archive() -> Result<()> {
+    let parent = create_parent().await?;
+    let branch = parent.create_branch(650, 8, 1).await?;
+    let [path, moved_path] = ["archive", "moved"].map(|name| parent.directory.path().join(name));
+    fs::rename(&path, &moved_path)?;
+    let reader = create_reader(&branch.archive);
+    let result = reader.read_page(PageId::new(1, 1), branch.config.start_position, &[]).await;
+    assert!(result.as_ref().is_err_and(|error| error.is_outage()));
+    assert_error(result, "mount it, or put it back");
+    fs::rename(&moved_path, &path)?;
+    assert_positions_match(&branch, &reader, [650]).await
+}
+
+#[tokio::test]
 async fn time_after_a_pinned_range_is_not_resolved_to_that_range() -> Result<()> {
     let parent = Fixture::create().await?;
     parent.upload_log(0..500, 100).await?;

@@ -10,7 +10,7 @@ use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 
-use crate::fixture::{Fixture, build_config};
+use crate::fixture::{Fixture, assert_error, build_config};
 use crate::ownership::check_concurrent_claims;
 
 const CLUSTER_ID: &str = "893a4d22-8557-451b-95e8-0923a74788ae";
@@ -46,5 +46,15 @@ async fn version_1_archive_is_read_owned_and_continued_in_its_format() -> Result
     for path in fixture.list_files(&directory) {
         assert_eq!(fs::read(path)?[8..12], 1_u32.to_le_bytes());
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn version_1_archive_gets_no_pin_that_its_replicas_would_ignore() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let archive = open_copy(&directory.path().join("old")).await?;
+    let target = ArchiveConfig::for_directory(&directory.path().join("branch"));
+    let target = build_config(target, archive.find_log_end().await?);
+    assert_error(archive.create_branch(&target).await, "would ignore the branch's pin");
     Ok(())
 }

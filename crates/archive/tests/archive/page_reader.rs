@@ -229,6 +229,20 @@ async fn segments_replace_a_damaged_run_and_a_merge_deletes_it() -> Result<()> {
 }
 
 #[tokio::test]
+async fn segments_replace_any_number_of_damaged_runs() -> Result<()> {
+    for directory in ["page-index/roots", "page-index/packs"] {
+        let fixture = Fixture::create().await?;
+        fixture.upload_log(0..600, 100).await?;
+        for start in (0..600).step_by(20) {
+            build_run(&fixture, start..start + 20).await?;
+        }
+        fixture.list_files(directory).iter().try_for_each(|path| fs::write(path, []))?;
+        assert_positions_match(&fixture, &create_reader(&fixture.archive), [590]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn reader_outlives_merges_and_retention() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..RECORD_COUNT, 100).await?;
@@ -249,6 +263,18 @@ async fn reader_outlives_merges_and_retention() -> Result<()> {
     assert_eq!(fixture.list_files("page-index").len(), 2);
     let expired = fixture.get_position(700);
     assert_error(reader.read_page(PageId::new(1, 1), expired, &[]).await, "older than the archive");
+    Ok(())
+}
+
+#[tokio::test]
+async fn newest_position_without_its_manifest_is_not_too_old() -> Result<()> {
+    let fixture = Fixture::create().await?;
+    fixture.upload_log(0..600, 100).await?;
+    fixture.write_snapshot(0..SHARD_COUNT, 300..400).await?;
+    expire_log(&fixture.archive, Position::MAX).await?;
+    fixture.list_files("manifests").into_iter().try_for_each(fs::remove_file)?;
+    let reader = create_reader(&fixture.archive);
+    assert_error(reader.find_oldest_position(fixture.get_position(600)).await, "under manifests/");
     Ok(())
 }
 

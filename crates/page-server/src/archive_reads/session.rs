@@ -68,7 +68,11 @@ impl Session {
         if let ArchiveError::Expired { .. } | ArchiveError::NoSnapshot { .. } = error {
             return match self.reader.find_oldest_position(requested).await {
                 Ok(oldest_readable) => ServiceError::TooOld { requested, oldest_readable },
-                Err(error) => ServiceError::unavailable(error),
+                Err(error) => {
+                    // A new leader reports an early archived end, where the tail may have started.
+                    self.tail.lock().await.take();
+                    ServiceError::unavailable(error)
+                }
             };
         }
         if error.is_outage() || self.reader.get_archive().check_identity().await.is_err() {

@@ -190,6 +190,7 @@ fn fixed_node_keeps_its_lsn_readable_past_the_history() -> Result<()> {
     let node = database.start_node(&["--lsn", &lsn])?;
     runtime.block_on(client.release_lease(lease))?;
     thread::sleep(2 * history);
+    let client = client.without_old_positions();
     crate::harness::wait_until("earlier positions expire", || {
         Ok(runtime.block_on(client.get_page(Default::default(), early_position)).is_err())
     })?;

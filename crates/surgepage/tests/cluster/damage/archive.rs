@@ -69,13 +69,27 @@ impl ArchiveScenario {
             problems.find(|entry| causes.iter().any(|cause| entry.problem.cause.contains(cause)))
         };
         let page_ids = Vec::from_iter((0..PAGE_COUNT as u32).map(|block| PageId::new(1, block)));
-        let pages = tokio::select! {
-            entry = wait_until("a node reports a problem", find_problem) => return Err(entry.to_string()),
-            pages = client.get_pages(&page_ids, self.end) => pages.unwrap(),
+        let compare_pages = async || {
+            let pages = client.get_pages(&page_ids, self.end).await?;
+            let pages = pages.iter().map(|page| page.as_deref().unwrap());
+            assert!(pages.eq(self.contents.chunks(PAGE_SIZE)));
+            anyhow::Ok(())
         };
-        let pages = pages.iter().map(|page| page.as_deref().unwrap());
-        assert!(pages.eq(self.contents.chunks(PAGE_SIZE)));
-        Ok(())
+        let is_loaded = async || {
+            let servers = client.get_cluster_status().await.page_servers;
+            let worker = servers.first()?.status.as_ref()?.workers.first()?;
+            (worker.loading_shard_count == 0 && worker.stored_page_count > 0).then_some(())
+        };
+        let read_before_and_after_load = async {
+            // Until the load, the archive answers. It may refuse only if the load fails too.
+            let early_result = compare_pages().await;
+            wait_until("the shard is loaded", is_loaded).await;
+            early_result.and(compare_pages().await).unwrap()
+        };
+        tokio::select! {
+            entry = wait_until("a node reports a problem", find_problem) => Err(entry.to_string()),
+            () = read_before_and_after_load => Ok(()),
+        }
     }
 
     /// Reads the objects that hold no pages.
@@ -96,6 +110,9 @@ impl Scenario for ArchiveScenario {
         Row::new("owners", |path| is_under(path, "owners")),
         Row::new("log-start", |path| path.ends_with("log-start")),
         Row::new("ages", |path| path.ends_with("ages")),
+        Row::new("ages-current", |path| path.ends_with("ages-current")),
+        Row::new("index roots", |path| is_under(path, "page-index/roots")),
+        Row::new("index packs", |path| is_under(path, "page-index/packs")),
         Row::new("pins", |path| is_under(path, "pins")),
         Row::new("named objects", |path| is_under(path, "objects")),
         Row::new("object index", |path| is_under(path, "object-index")),
@@ -152,6 +169,11 @@ impl Scenario for ArchiveScenario {
         }
         archive.set_log_pin("engine", Position::MAX).await.unwrap();
         archive.put_object(&self.end.to_string(), self.end.to_string().into()).await.unwrap();
+        wait_until("the index holds the log", async || {
+            let runs = archive.list_runs().await.unwrap();
+            runs.iter().any(|run| run.range.end == self.end).then_some(())
+        })
+        .await;
         let client = self.cluster.connect();
         wait_until("a rebuild needs every segment", async || {
             (client.get_cluster_status().await.find_leader()?.horizon == self.end).then_some(())
