@@ -29,10 +29,11 @@ A restore is that link, with the copy in its page servers. A branch is the link 
 A worker with an empty store refuses with `not_loaded`, and its archive reader answers from the archive and a subscription to the unarchived log. So the store has no "not loaded" state, and the traps of
 a partly loaded store cannot arise. The price is that a requested page is cached, not installed, and that a branch's cache is only in memory. A branch's workers follow the log with no shards, so they report no lag.
 
-A pin keeps one snapshot and the log from there to its position. A new pin and a retention pass each write before they read the other's object. If the pass cannot write `ages`, it still deletes,
-so a pin that is written during that very pass, for a position that expires in it, can lose the race.
+A pin keeps one snapshot and the log from there to its position. A new pin and a retention pass each write before they read the other's object. A pass that cannot write `ages` must still delete, or a full store
+would stay full, and at first a pin could lose the race with it. It now first deletes the marker `ages-current`, which a successful pass writes. Without the marker, only positions from the last recorded end of the log on are pinned.
 
-A restore must not write to its source, so it has no pin. If the source runs and the position expires within a day, it copies first, as before.
+A restore must not write to its source, so it has no pin, and only the copy verifies the source's objects. Serving at once was the default at first, but a damaged pack then showed only after the cluster had
+taken writes. So it needs `--no-wait`, and even then copies first if the source runs and the position expires within a day. Refusing writes until the copy ends would allow that default again, but not for PostgreSQL's primary.
 
 ## Measured
 
@@ -44,7 +45,7 @@ It is one run of the development profile, on a 32-core VM with a load average of
 | Old reads, each with a new reader; half follow the writes, hot pages included | p50 155 ms, p99 198 ms; 22 GET and 0.42 MB each | p99 250 ms. The floor of five serial requests is 100 ms. |
 | A cluster's first 200 old reads | p50 31 ms, p99 92 ms, slowest 381 ms | Missed by the slowest read. |
 | `branch create` to the first page | 3.8 s, of which the command takes 2.1 | 5 s |
-| `restore` to the first page, and to independence | 3.5 s, and 15.7 s | 5 s |
+| `restore --no-wait` to the first page, and to independence | 3.5 s, and 15.7 s | 5 s |
 | Both, for 15 GB of nearly empty pages and no log (`--database-mb 15000 --random-page-bytes 64 --log-mb 0`) | 3.6 s and 3.5 s | 5 s |
 | A branch's first and repeated reads | p50 32 ms, and 0.2 ms | |
 | First page after both servers are wiped | 0.6 s | 5 s |
@@ -59,15 +60,24 @@ Computed for 3 TB and seven days, 24 TB of log: about 70 runs, of which a read n
 - `too_old` from one copy lost to the other copy's connection error, so a file's size failed. A round also waited for a paused copy. Both now continue in the archive.
 - The scrub took the first gap for the end of a short log, and missed a lost segment. It now gets the end from the leader.
 
+A second model tested it on processes with directory archives, against a byte-exact model of pages and file sizes. It found no wrong answer in about 90,000 pages, across truncations, retention, kills, wipes, forced recoveries,
+shard moves, three generations of branches, and `--no-wait` restores of the three releases' archives. It found these:
+
+- A read gave up after eight unusable runs, with `corrupt`. It now continues as long as each attempt excludes another run.
+- The archive of 0.1.0 has no owner, so it looked unused, and got a pin that its replicas would ignore.
+- A wiped server answered `too_old` for the current position, if the archive lacked a base for that read. That is now `unavailable`, and the retry starts the tail again.
+- With the parent's archive unmounted, a branch answered `corrupt`, and suggested `archive create`.
+- A PostgreSQL branch had its parent's subscriptions enabled. The catalog is in the pages, so `branch create` sets `max_logical_replication_workers = 0` instead.
+
 ## What remains
 
 1. **Measurements.** Release builds; ten times the log; 4 ms for current reads beside old ones; the reference run, with the index's share of the burst and the cost of compressing segments; the time to a PostgreSQL query; a month's requests.
-   No test restores the three releases' archives without `--wait`, or runs three generations of branches under faults on processes.
-2. **Subscriptions.** A PostgreSQL branch runs its parent's. `branch create` should append `max_logical_replication_workers = 0` to the copied `postgresql.auto.conf`.
+   No test of the project runs three generations of branches under faults on processes.
+2. **Subscriptions.** `DROP SUBSCRIPTION` on a branch drops the parent's slot. Its first primary should disable each one and clear its `slot_name`.
 3. **Exact times.** The commit "Open PostgreSQL at a time or before a transaction" has them, with `postgres commits`; revert its revert.
 4. **Large archives.** List manifests from the newest known name on, and put their page lists in a block of their own. `check_sources` should take the index's word for the log that it holds.
    A root has all of its run's truncations. One server merges a 1 TiB run, which a restart repeats.
 5. **Loading.** The reconstruction's thread and the worker alternate; read the next shard during the install. Then rebuild from the runs, whose order suits that, and delete `shard-log/` and the spill file.
 6. **Branches.** Keep the cache on disk, and roll cached pages forward when the archived end moves. `branch create` at the end of the log waits up to `upload_interval`.
-7. **Stale branch pins** of a crashed `branch create` stay until `branch delete ID`. A lazy restore finds a damaged pack only after its cluster may have taken writes.
+7. **Stale branch pins** of a crashed `branch create` stay until `branch delete ID`. `archive create` on an attached branch succeeds, but forgets the parent, so no shard loads.
 8. Metrics for the unindexed log and for reads from the archive; temporary S3 credentials, which a source's stored `credentials_file` also lacks; hedged uploads.
