@@ -91,7 +91,8 @@ class Cluster:
         self.servers = create_nodes("page-server", server_count, 31500)
         archive_settings = {"url": self.archive_directory.as_uri(), "upload_interval": "200ms"}
         text = format_table("", {"shard_count": 64, **settings})
-        text += format_table("[archive]", archive_settings)
+        if not settings.get("no_archive"):
+            text += format_table("[archive]", archive_settings)
         for node in self.replicas:
             text += format_table("[[log_replica]]", node.get_settings())
         for node in self.servers:

@@ -21,19 +21,31 @@ def has_problem(cluster: Cluster, kind: str) -> bool:
     return any(problem["kind"] == kind for problem in problems)
 
 
-@known_issue
-def test_only_copy_keeps_the_history_of_a_batch_of_many_temporary_files() -> None:
-    with create_cluster_with_small_server(server_count=1, copies=1) as cluster:
+def check_read_before_many_temporary_files(no_archive: bool) -> None:
+    with create_cluster_with_small_server(
+        server_count=1, copies=1, no_archive=no_archive
+    ) as cluster:
         old_position = cluster.append_batch(Batch().write((0, 0), 0, b"x"))
         batch = Batch()
         for file in range(1, 150_000):
             batch.write((file, 0), 0, b"x").truncate(file, 0)
         end = cluster.append_batch(batch)
         cluster.wait_for_workers("has the batch", lambda worker: worker["received"] == end)
+        client = cluster.create_client(timeout_seconds=2 if no_archive else 60)
         try:
-            assert cluster.create_client(timeout_seconds=2).get_page((0, 0), old_position)
+            page = client.get_page((0, 0), old_position)
+            assert page and page.startswith(b"x")
         except UnavailableError as error:
             check_promise(False, f"a position within history is refused: {error}")
+
+
+def test_archive_serves_the_history_that_the_only_copy_has_dropped() -> None:
+    check_read_before_many_temporary_files(no_archive=False)
+
+
+@known_issue
+def test_only_copy_keeps_the_history_of_a_batch_of_many_temporary_files() -> None:
+    check_read_before_many_temporary_files(no_archive=True)
 
 
 def is_saved(append: PendingAppend) -> bool:
