@@ -39,3 +39,5 @@ The load average was 60-150, so the rates mean nothing.
 
 An unrelated change left no seed that detected `IgnoreOriginTerm`. It needs a forced recovery from a deposed leader whose unsaved entries the
 others have replaced, which 400 seeds reached by chance. Seeds 400-439 now arrange that, and the first 400 run as before.
+At first only 2 of them detected it. With the recovery early in the run, 7 do. `ForgetConflicts` was detected by 1 of 300 seeds, so half of
+these seeds also name future positions, whose conditions fail at first and hold later. 5 of the 40 detect it.

@@ -60,9 +60,16 @@ pub struct Cluster {
     is_loading: bool,
 }
 
+/// Returns whether the run arranges two cases that chance rarely gives: a forced recovery from a
+/// deposed leader, and conditions that fail at first but hold when they are resent.
+pub fn is_directed_seed(seed: u64) -> bool {
+    seed % 440 >= 400
+}
+
 impl Cluster {
     pub fn new(seed: u64, is_traced: bool) -> Self {
-        let (moves_replica, keeps_leader) = ((300..400).contains(&(seed % 440)), seed % 440 >= 400);
+        let (moves_replica, keeps_leader) =
+            ((300..400).contains(&(seed % 440)), is_directed_seed(seed));
         let mut random = fastrand::Rng::with_seed(seed);
         let mut world = World::new(draw_config(&mut random), random, is_traced);
         let (replica_count, server_count) =
@@ -90,7 +97,9 @@ impl Cluster {
                 && !world.config.no_archive
                 && (keeps_leader || world.random.bool())
             {
-                let time = FAULT_PHASE_DURATION.mul_f64(world.random.f64());
+                // Later, the other replicas are often too damaged to elect a leader.
+                let max_time = FAULT_PHASE_DURATION / if keeps_leader { 8 } else { 1 };
+                let time = max_time.mul_f64(world.random.f64());
                 ForcedRecovery::Planned { time, keeps_leader }
             } else {
                 ForcedRecovery::Finished

@@ -104,8 +104,8 @@ fn planted_bugs_are_detected() {
         let seeds = match bug {
             // Replicas move in these.
             PlantedBug::CountReplacedDisk => 300..400,
-            // In these, a forced recovery continues the log of a deposed leader.
-            PlantedBug::IgnoreOriginTerm => 400..440,
+            // These arrange the rare cases that the two bugs need.
+            PlantedBug::IgnoreOriginTerm | PlantedBug::ForgetConflicts => 400..440,
             _ => 0..300,
         };
         let violation = seeds.into_par_iter().find_map_any(|seed| {

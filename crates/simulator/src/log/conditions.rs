@@ -12,6 +12,7 @@ use surgepage_protocol::condition::{Condition, Conflict, ConflictCause, Priority
 
 use super::checker::LogChecker;
 use super::writer::{BLOCK_COUNT, FILE_COUNT, draw_page_id};
+use crate::cluster::is_directed_seed;
 use crate::world::World;
 
 /// One writer's conditions, by their batch.
@@ -19,13 +20,19 @@ use crate::world::World;
 pub struct Conditions {
     /// Absent in a run without conditions.
     random: Option<fastrand::Rng>,
+    has_future_positions: bool,
     by_batch: BTreeMap<Bytes, Arc<Condition>>,
 }
 
 impl Conditions {
     pub fn new(seed: u64, writer_index: usize) -> Self {
         let random = fastrand::Rng::with_seed(seed << 8 | writer_index as u64);
-        Self { random: (seed % 3 == 1).then_some(random), by_batch: BTreeMap::new() }
+        let has_future_positions = is_directed_seed(seed) && seed % 2 == 1;
+        Self {
+            random: (seed % 3 == 1 || has_future_positions).then_some(random),
+            has_future_positions,
+            by_batch: BTreeMap::new(),
+        }
     }
 
     pub fn draw_condition(
@@ -37,7 +44,10 @@ impl Conditions {
         let random = self.random.as_mut()?;
         let saved = log.get_commit().position;
         let max_age_bytes = [0, 0, 0, 0, 0, 300, 3000, 100_000].get(random.usize(..16))?;
-        let position = Position(saved.0.saturating_sub(random.u64(..=*max_age_bytes)));
+        let position = match self.has_future_positions && random.bool() {
+            true => saved + random.u64(..3000),
+            false => Position(saved.0.saturating_sub(random.u64(..=*max_age_bytes))),
+        };
         let mut condition = Condition::new(epoch, position);
         condition.read_pages.resize_with(random.usize(..4), || draw_page_id(random));
         if random.u8(..4) == 0 {

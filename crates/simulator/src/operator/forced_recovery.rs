@@ -86,7 +86,7 @@ impl ForcedRecovery {
                 {
                     world.write_trace(format_args!("replica {survivor} will be the only survivor"));
                     if keeps_leader {
-                        heal_faults(replicas, world);
+                        prepare_recovery(replicas, world);
                     }
                     world.isolate_replica(survivor);
                     // Workers then hear of the lost log without receiving it, and need no rebuild.
