@@ -4,11 +4,13 @@
 use std::time::Duration;
 
 use surgepage_client::{Client, ClientError, LeaseId};
-use surgepage_protocol::control::holders::{ListLeases, MAX_DESCRIPTION_BYTES, WithHolder};
+use surgepage_protocol::control::holders::{LeaseEntry, ListLeases, WithHolder};
 use surgepage_protocol::control::log::AcquireLease;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use super::lease::{READ_NODE_HOLDER_PREFIX, describe_holder};
 
 const HOLDER_PREFIX: &str = "full-page images for ";
 const LEASE_DURATION: Duration = Duration::from_secs(30);
@@ -79,9 +81,7 @@ async fn publish_demand(client: &Client, mut demand: watch::Receiver<Option<bool
 async fn renew_lease(client: &Client, lease: Option<LeaseId>) -> Result<LeaseId, ClientError> {
     let position = client.get_saved_position().await?;
     let duration = LEASE_DURATION.min(client.get_config().max_lease_duration);
-    let mut holder = Client::describe_holder();
-    holder.description.insert_str(0, HOLDER_PREFIX);
-    holder.description.truncate(holder.description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
+    let holder = describe_holder(HOLDER_PREFIX);
     let request = AcquireLease { lease, position, duration, tag: None };
     client.call_leader(&WithHolder { request, holder }).await
 }
@@ -89,10 +89,15 @@ async fn renew_lease(client: &Client, lease: Option<LeaseId>) -> Result<LeaseId,
 async fn poll_demand(client: &Client, demand: watch::Sender<Option<bool>>) {
     loop {
         let leases = client.call_leader(&ListLeases {}).await.ok();
-        demand.send_replace(leases.map(|leases| {
-            let mut holders = leases.into_iter().filter_map(|lease| lease.holder);
-            holders.any(|holder| holder.starts_with(HOLDER_PREFIX))
-        }));
+        demand.send_replace(leases.map(|leases| leases.iter().any(is_demand)));
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// A read node of release 0.2.0 neither reports its consumers nor refuses them, so its own lease
+/// counts. That lease has an xmin as its tag, and no prefix.
+fn is_demand(lease: &LeaseEntry) -> bool {
+    let holder = lease.holder.as_deref().unwrap_or_default();
+    holder.starts_with(HOLDER_PREFIX)
+        || (lease.tag.is_some() && !holder.starts_with(READ_NODE_HOLDER_PREFIX))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use surgepage_client::{Client, ClientError, LeaseId, ServiceError};
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
-use surgepage_protocol::control::holders::WithHolder;
+use surgepage_protocol::control::holders::{Holder, MAX_DESCRIPTION_BYTES, WithHolder};
 use surgepage_protocol::control::log::{AcquireLease, GetMinimumLeaseTag};
 use tokio::sync::watch;
 
@@ -15,6 +15,7 @@ use super::NodeContext;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
 
+pub const READ_NODE_HOLDER_PREFIX: &str = "read node ";
 const LEASE_DURATION: Duration = Duration::from_secs(30);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -80,10 +81,18 @@ impl ReaderLease {
     async fn send_renewal(&mut self, client: &Client, tag: Option<u64>) -> Result<(), ClientError> {
         let request =
             AcquireLease { lease: self.id, position: self.position, duration: LEASE_DURATION, tag };
-        let request = WithHolder { request, holder: Client::describe_holder() };
+        let request = WithHolder { request, holder: describe_holder(READ_NODE_HOLDER_PREFIX) };
         self.id = Some(client.call_leader(&request).await?);
         Ok(())
     }
+}
+
+/// Returns this process as a holder whose description starts with `prefix`.
+pub fn describe_holder(prefix: &str) -> Holder {
+    let mut holder = Client::describe_holder();
+    holder.description.insert_str(0, prefix);
+    holder.description.truncate(holder.description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
+    holder
 }
 
 /// Returns whether the log reports that the pages at `position` are gone. It waits for an answer.

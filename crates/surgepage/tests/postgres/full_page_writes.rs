@@ -1,9 +1,13 @@
 //! Full-page images, which a primary writes only for stock consumers.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
+use surgepage_client::Client;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Endpoint, TemporaryServer};
+use surgepage_protocol::control::log::AcquireLease;
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -191,6 +195,23 @@ fn node_at_a_fixed_position_requests_no_images() -> Result<()> {
     node.endpoint.run_sql("select pg_sleep(1)")?;
     assert!(!has_images(&primary.endpoint)?);
     Ok(())
+}
+
+#[test]
+fn lease_of_a_read_node_of_release_0_2_0_keeps_images_on() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql(CREATE_TABLE)?;
+    wait_until_off(&primary.endpoint)?;
+    let tag = Some(primary.endpoint.run_sql("select pg_current_xact_id()")?.parse()?);
+    let _runtime_guard = database.runtime.enter();
+    let client = Client::new(database.cluster.get_config())?;
+    let position = database.runtime.block_on(client.get_saved_position())?;
+    let request = AcquireLease { lease: None, position, duration: Duration::from_secs(60), tag };
+    let lease = database.runtime.block_on(client.call_leader(&request))?;
+    wait_until("images are on", || has_images(&primary.endpoint))?;
+    database.runtime.block_on(client.release_lease(lease))?;
+    wait_until_off(&primary.endpoint)
 }
 
 #[test]
