@@ -101,6 +101,18 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
 /// server is down or needs older log, it is the oldest position of any replica.
 async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
     let status = client.get_cluster_status().await;
+    let servers = status.page_servers.iter().flat_map(|node| &node.status);
+    let workers = Vec::from_iter(servers.flat_map(|server| &server.workers));
+    let is_attached_branch = client.get_config().is_imported == Some(true)
+        && !workers.is_empty()
+        && workers.iter().all(|worker| {
+            worker.defers_to_archive && worker.ready_shard_count + worker.loading_shard_count == 0
+        });
+    anyhow::ensure!(
+        !is_attached_branch,
+        "no page server holds a shard, so a new archive would get no pages; for a branch, first run \
+         `branch detach` with its old [archive], and wait until its shards are loaded"
+    );
     let Some(leader) = status.find_leader() else {
         let start = find_surviving_log_start(client.get_config()).await;
         return start.context("the log service has no leader");

@@ -59,6 +59,7 @@ async fn branch_takes_its_own_writes_and_loads_its_pages_only_when_detached() {
     let list_branches = || parent.run_command(&["branch", "list", "--json"]).expect_json();
     assert_eq!(list_branches()[0]["id"], branch.get_config().cluster_id.to_string());
     branch.run_command(&["branch", "delete"]).expect_error(1, "is running");
+    branch.run_command(&["archive", "create"]).expect_error(1, "first run `branch detach`");
 
     branch.run_command(&["branch", "detach"]).expect_success();
     assert_eq!(list_branches(), serde_json::json!([]));
