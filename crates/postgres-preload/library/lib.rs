@@ -25,6 +25,7 @@ mod file_lengths;
 mod full_page_writes;
 mod heartbeat;
 mod hooks;
+mod horizons;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/hot_pages.rs"]
 mod hot_pages;
@@ -124,6 +125,7 @@ extern "C" fn _PG_init() {
     configuration_check::check_startup_files();
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();
+    horizons::install_invalidation_hook();
     read_consistency::define_setting();
     page_images::install_transaction_hooks();
     wal_switch::install_commit_hook();

@@ -77,6 +77,7 @@ extern "C" fn check_commit(event: c_int, _argument: Opaque) {
 /// through a function.
 pub fn wait_for_lease() {
     crate::read_consistency::check_statement();
+    crate::horizons::check_statement();
     crate::takeover_repair::wait_for_logged_repairs();
     while !postgres::RecoveryInProgress() && !confirm_lease() {
         std::thread::sleep(PRIMARY_LEASE);

@@ -215,6 +215,7 @@ pub fn load_primary_slots() {
     }
     // SAFETY: this process holds the lock.
     unsafe { postgres::LWLockRelease(lock) };
+    crate::horizons::invalidate_horizons();
 }
 
 /// Raises an error if renaming `source` would create a slot that a read node cannot keep.

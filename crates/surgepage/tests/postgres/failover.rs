@@ -199,6 +199,34 @@ fn successor_starts_again_if_a_slot_needs_a_changed_setting() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn session_of_a_promoted_node_keeps_the_catalog_rows_of_a_logical_slot() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let options = ["-cwal_level=logical", "-cautovacuum=off"];
+    let first = start_node(&database, "a", &options)?;
+    let second = start_node(&database, "b", &options)?;
+    first.endpoint.run_sql("create table t (n int)")?;
+    first.endpoint.run_sql("select pg_create_logical_replication_slot('s', 'test_decoding')")?;
+    let file_number = first.endpoint.run_sql("select pg_relation_filenode('t')")?;
+    first.endpoint.run_sql("insert into t values (7)")?;
+    first.endpoint.run_sql("drop table t")?;
+    second.endpoint.wait_for_replay(&first.endpoint)?;
+
+    // This scan computes the session's horizon, and on a primary marks dead index entries.
+    let query = format!(
+        "set enable_seqscan = off; set enable_bitmapscan = off;
+         select count(relname) from pg_class where reltablespace = 0 and relfilenode = {file_number}"
+    );
+    let mut session = Session::connect(&second.endpoint)?;
+    session.check_rows(&query, "0")?;
+    switch_over(&database, "b")?;
+    session.check_rows(&query, "0")?;
+    let query =
+        "select data from pg_logical_slot_get_changes('s', null, null) where data ~ 'INSERT'";
+    assert_eq!(second.endpoint.run_sql(query)?, "table public.t: INSERT: n[integer]:7");
+    Ok(())
+}
+
 fn count_served_pages(database: &TestDatabase) -> Result<u64> {
     let status = database.runtime.block_on(database.cluster.create_client()?.get_cluster_status());
     let servers = status.page_servers.iter().flat_map(|server| &server.status);
