@@ -10,6 +10,7 @@ Each repeated, and passed without its trigger.
 | Find | State |
 |---|---|
 | [A restart of a streamed server makes a second primary](../bugs/postgres/bug-restart-of-streamed-server-causes-takeover.md) | Fixed |
+| [A session that outlasts a promotion breaks logical slots](../bugs/postgres/bug-promoted-session-prunes-catalog-rows.md) | Fixed |
 | [A successor with an old `wal_level` never takes over](../bugs/postgres/bug-successor-keeps-old-slot-settings.md) | Fixed |
 
 ## Load under faults
@@ -23,7 +24,8 @@ connected to every node, also to a replaced primary, with `read_consistency = 'l
 - A consumer reads and advances a logical slot throughout.
 
 Each round killed, paused, partitioned or stopped the primary, or was a switchover. Some also failed the successor at about its fence, a log replica or the archive.
-Without `'latest'`, the checker reported 105 stale reads in one round.
+Six runs had 296 rounds, 51 of them with TLS, and 24 without scans on the read nodes. No commit was lost, no read was stale and the slot skipped nothing, but one run
+broke the slot, as above, and so ended before its last comparison. Without `'latest'`, the checker reported 105 stale reads in one round.
 
 **Two wrong alarms.** A read node can show a saved commit before the primary does, as a stock standby can; the checker now allows that for the one commit in flight.
 In one round, the primary and a read node agreed on a table with the rows of the previous generation. The likely cause is the checker: a transaction whose session
