@@ -40,7 +40,8 @@ const HEADROOM_BYTES: u64 = 16 << 20;
 /// The last part of the headroom, which indexing leaves to reads and replay.
 const MIN_FREE_BYTES: u64 = 8 << 20;
 
-/// How often a process without a page cache returns the free parts of its heap to the kernel.
+/// How often a process without a page cache returns its free heap and its program's pages to the
+/// kernel.
 const HEAP_TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How often [`make_room`] measures the process. Even an idle worker updates its limit in between.
@@ -137,6 +138,7 @@ impl MemoryGovernor {
         if max_bytes == 0 && now - self.last_heap_trim >= HEAP_TRIM_INTERVAL {
             self.last_heap_trim = now;
             trim_heap();
+            release_program_pages();
         }
         max_bytes
     }
@@ -195,6 +197,40 @@ fn trim_heap() {
     }
 }
 
+/// Unmaps the resident pages of the program's code and constants. Those in use return by minor faults.
+///
+/// The kernel maps the neighbors of each page that is used once, so they can exceed [`PROCESS_BYTES`]
+/// and take the memory that the leader has promised to new pages. See
+/// `journal/bugs/store/bug-program-pages-take-index-reserve.md`.
+fn release_program_pages() {
+    unsafe extern "C" fn release_segments(
+        object: *mut libc::dl_phdr_info,
+        _: usize,
+        _: *mut libc::c_void,
+    ) -> libc::c_int {
+        // SAFETY: `dl_iterate_phdr` passes a valid object, which has `dlpi_phnum` headers.
+        let (base_address, headers) = unsafe {
+            let libc::dl_phdr_info { dlpi_addr, dlpi_phdr, dlpi_phnum, .. } = *object;
+            (dlpi_addr, std::slice::from_raw_parts(dlpi_phdr, dlpi_phnum.into()))
+        };
+        let page_bytes = rustix::param::page_size();
+        for header in headers {
+            let address = (base_address + header.p_vaddr) as usize;
+            let start = address.next_multiple_of(page_bytes);
+            let end = (address + header.p_filesz as usize) / page_bytes * page_bytes;
+            if header.p_type == libc::PT_LOAD && header.p_flags & libc::PF_W == 0 && start < end {
+                // SAFETY: These pages lie within a read-only mapping of the program's file, so they
+                // have the same contents after the next fault.
+                unsafe { libc::madvise(start as *mut _, end - start, libc::MADV_DONTNEED) };
+            }
+        }
+        // The first object is the program, and a result other than 0 ends the iteration.
+        1
+    }
+    // SAFETY: The callback does not use its data pointer.
+    unsafe { libc::dl_iterate_phdr(Some(release_segments), std::ptr::null_mut()) };
+}
+
 /// A freed heap block of at least this size returns to the kernel.
 pub(crate) const LARGE_BLOCK_BYTES: i32 = 3 << 19;
 
@@ -214,5 +250,24 @@ mod tests {
                 governor.compute_limit(mib << 20, start + Duration::from_secs(seconds)) >> 20
             });
         assert_eq!(limits_mib, [100, 50, 50, 100, 0]);
+    }
+
+    #[test]
+    fn process_without_a_page_cache_releases_the_unused_pages_of_its_program() {
+        static CONSTANTS: [u8; 16 << 20] = [1; 16 << 20];
+        let sum_constants = || {
+            let bytes = std::hint::black_box(&CONSTANTS).iter().step_by(4096);
+            bytes.map(|byte| usize::from(*byte)).sum::<usize>()
+        };
+        let memory_limit = "16MiB".parse().unwrap();
+        let config = PageServerConfig { memory_limit, worker_count: 1, ..Default::default() };
+        let start = Instant::now();
+        let mut governor = MemoryGovernor::new(&config, start).unwrap();
+        assert_eq!(sum_constants(), 4096);
+        let initial_bytes = governor.read_resident_bytes().unwrap();
+        assert_eq!(governor.update_limit(0, start + HEAP_TRIM_INTERVAL), 0);
+        let final_bytes = governor.read_resident_bytes().unwrap();
+        assert!(final_bytes + (8 << 20) < initial_bytes, "{final_bytes} of {initial_bytes} bytes");
+        assert_eq!(sum_constants(), 4096);
     }
 }

@@ -1,0 +1,16 @@
+# The program's own pages took the memory that was reserved for the index
+
+- **Found by:** a model running the tests on a loaded machine.
+- **Symptom:** a server with 52 MiB stopped indexing with `page_memory_full`, at 38,912 of the 40,000 pages that the leader had admitted.
+- **Cause:** the leader admits pages by the store's own count, and a worker stops at the measured size of the process, 8 MiB below the limit. The budget that
+  connects them gives 20 MiB to the program, the main thread and the shard map. The code and constants of a test build alone had 21 to 22 MiB resident, most of
+  them used only at the start or mapped as neighbors. With 22 MiB of heap and index, the process stood at 44 MiB, exactly the threshold.
+- **Wrong guess:** a change in admission or in the leader's threads. The store had stayed within its share and its reserve.
+- **Fix:** a process whose page cache has nothing left to give unmaps its program's read-only pages once a second, as it trims its heap.
+  Then 9 to 14 MiB are resident, and the process has 31 to 36 MiB. The test failed in 1 of 4 runs before, and in none of 8 after.
+- **Rejected:** a larger allowance raises the smallest `memory_limit`, which refuses existing configurations. Leaving mapped files out of the measurement
+  changes what the limit means.
+- **Test:** `process_without_a_page_cache_releases_the_unused_pages_of_its_program`, and `new_leaders_admit_no_new_pages_once_the_reserve_is_used`.
+- **Cost:** minor faults for the code in use, only while the cache is at its minimum. Their time was not measured.
+- **Not covered:** the reported headroom still ignores the measured size, so other memory outside the store can take the reserve.
+  After the release, `VmHWM` was up to 3.2 MiB below an earlier reading, so `peak_memory_bytes` can understate a peak by that much.
