@@ -135,6 +135,45 @@ fn throttling_copy_rejoins_after_a_restart_with_less_headroom_than_it_had() {
     assert!(limiter.handle_report(now, later_saved, &create_report(1, 0)).is_in_sync);
 }
 
+/// Offers 1 MB/s for 30 s to two copies that each apply 0.5 MB/s. Server 1 restarts at 10 s, for
+/// `restart_millis`. Returns whether it is in sync at the end.
+fn simulate_restart_during_overload(restart_millis: u64) -> bool {
+    let (mut limiter, mut log_end, mut applied) = (create_limiter(1), Position(0), [0; 2]);
+    let mut is_queued = false;
+    for millis in 0..30_000 {
+        let now = Duration::from_millis(millis);
+        for (server, applied) in (0..).zip(&mut applied) {
+            let is_serving = server == 0 || !(10_000..10_000 + restart_millis).contains(&millis);
+            *applied = log_end.0.min(*applied + 500 * u64::from(is_serving));
+            if millis % 20 == 0 {
+                let report = create_report(server, *applied);
+                let report = ReportProgress { is_serving, received: log_end, ..report };
+                limiter.handle_report(now, log_end, &report);
+            }
+        }
+        // The leader detects an overload by its queued appends.
+        if limiter.try_admit(now, log_end, 1000) {
+            log_end = log_end + 1000;
+        } else if !std::mem::replace(&mut is_queued, true) {
+            limiter.enqueue_append(now, WriterId(1), 1000, 0);
+        }
+        limiter.handle_tick(now, log_end);
+        if let Some(admission) = limiter.poll_admission(now, log_end) {
+            log_end = log_end + 1000 * u64::from(admission == Admission::Admitted(0));
+            is_queued = false;
+        }
+    }
+    assert!(log_end.0 < 16 * BOUND, "writers were not throttled: the log ends at {log_end}");
+    limiter.is_in_sync(create_worker_id(1))
+}
+
+#[test]
+fn copy_that_restarts_with_under_3_percent_of_headroom_rejoins_during_an_overload() {
+    // A restart of 20 ms leaves about 5% of BOUND, and one of 100 ms under 3%.
+    assert!(simulate_restart_during_overload(20));
+    assert!(simulate_restart_during_overload(100));
+}
+
 /// Offers 1 MB/s for 30 s to copies that receive `capacities` bytes a millisecond and apply them at
 /// once. `None` is a silent copy. Returns the admitted bytes a millisecond, and the longest time
 /// that the faster copy needed for the log that it lacked.

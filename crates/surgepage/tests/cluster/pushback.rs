@@ -53,6 +53,20 @@ async fn page_that_is_written_faster_than_it_is_replayed_limits_writers() {
 }
 
 #[tokio::test]
+async fn no_read_waits_for_seconds_of_redo() {
+    let cluster = TestCluster::start().await;
+    let (client, page_id, mut record) = (cluster.connect(), PageId::new(1, 0), Vec::new());
+    let round_count = 1000 * COMPUTE_ROUNDS_PER_MICROSECOND;
+    encode_record(&mut record, page_id, Operation::Compute { round_count, data: b"" }).unwrap();
+    let writer = client.open_writer().await.unwrap();
+    let end = writer.append(record.repeat(400)).await.unwrap().end;
+    let error = writer.append(record.repeat(100_000)).await.unwrap_err();
+    assert!(error.to_string().contains("of redo for page"), "{error}");
+    assert_eq!(client.get_saved_position().await.unwrap(), end);
+    assert!(client.get_page(page_id, end).await.unwrap().is_some());
+}
+
+#[tokio::test]
 async fn capped_replay_limits_writers_by_apply_lag() {
     let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
         config.max_apply_lag = ByteSize::kb(200)
