@@ -18,6 +18,10 @@ use crate::ServerError;
 /// The program, the main thread, the shard map and the buffers of shard transfers.
 const PROCESS_BYTES: u64 = 20 << 20;
 
+/// The part of [`PROCESS_BYTES`] for mapped files, which counts even while it is not resident.
+/// Otherwise the index would take the memory of released pages that the program needs again.
+const PROGRAM_BYTES: u64 = 18 << 20;
+
 /// The smallest share with which a worker can stay within the limit.
 const MIN_WORKER_BYTES: u64 = 32 << 20;
 
@@ -158,11 +162,15 @@ impl MemoryGovernor {
         (free_bytes / self.worker_count).saturating_sub(HEADROOM_BYTES)
     }
 
+    /// Returns the resident memory, with at least [`PROGRAM_BYTES`] of mapped files.
     fn read_resident_bytes(&self) -> Option<u64> {
         let mut buffer = [0; 128];
         let length = self.statm_file.read_at(&mut buffer, 0).ok()?;
-        let field = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
-        Some(field.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+        let fields = str::from_utf8(&buffer[..length]).ok()?.split(' ').skip(1);
+        let mut sizes = fields
+            .map(|field| Some(field.parse::<u64>().ok()? * rustix::param::page_size() as u64));
+        let (resident_bytes, file_bytes) = (sizes.next()??, sizes.next()??);
+        Some(resident_bytes + PROGRAM_BYTES.saturating_sub(file_bytes))
     }
 }
 
@@ -199,7 +207,7 @@ fn trim_heap() {
 
 /// Unmaps the resident pages of the program's code and constants. Those in use return by minor faults.
 ///
-/// The kernel maps the neighbors of each page that is used once, so they can exceed [`PROCESS_BYTES`]
+/// The kernel maps the neighbors of each page that is used once, so they can exceed [`PROGRAM_BYTES`]
 /// and take the memory that the leader has promised to new pages. See
 /// `journal/bugs/store/bug-program-pages-take-index-reserve.md`.
 fn release_program_pages() {
@@ -264,10 +272,11 @@ mod tests {
         let start = Instant::now();
         let mut governor = MemoryGovernor::new(&config, start).unwrap();
         assert_eq!(sum_constants(), 4096);
-        let initial_bytes = governor.read_resident_bytes().unwrap();
+        let initial_bytes = surgepage_disk::get_process_usage().memory_bytes;
         assert_eq!(governor.update_limit(0, start + HEAP_TRIM_INTERVAL), 0);
-        let final_bytes = governor.read_resident_bytes().unwrap();
+        let final_bytes = surgepage_disk::get_process_usage().memory_bytes;
         assert!(final_bytes + (8 << 20) < initial_bytes, "{final_bytes} of {initial_bytes} bytes");
+        assert!(governor.read_resident_bytes().unwrap() > PROGRAM_BYTES);
         assert_eq!(sum_constants(), 4096);
     }
 }

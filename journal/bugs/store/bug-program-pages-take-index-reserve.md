@@ -7,7 +7,9 @@
   them used only at the start or mapped as neighbors. With 22 MiB of heap and index, the process stood at 44 MiB, exactly the threshold.
 - **Wrong guess:** a change in admission or in the leader's threads. The store had stayed within its share and its reserve.
 - **Fix:** a process whose page cache has nothing left to give unmaps its program's read-only pages once a second, as it trims its heap.
-  Then 9 to 14 MiB are resident, and the process has 31 to 36 MiB. The test failed in 1 of 4 runs before, and in none of 8 after.
+  Then 9 to 14 MiB are resident. They count as at least 18 MiB, which leaves the heap and the index 26 MiB instead of 22. Before, the test failed in 1 of 4 runs.
+- **Failed attempt:** the release without that minimum. The worker indexed just after each release, up to 39 MiB of heap and index. The returning code
+  then took the process to 53.7 MiB, and `smaller_server_catches_up_with_a_shorter_history` stopped indexing in both runs.
 - **Rejected:** a larger allowance raises the smallest `memory_limit`, which refuses existing configurations. Leaving mapped files out of the measurement
   changes what the limit means.
 - **Test:** `process_without_a_page_cache_releases_the_unused_pages_of_its_program`, and `new_leaders_admit_no_new_pages_once_the_reserve_is_used`.
