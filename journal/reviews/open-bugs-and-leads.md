@@ -1,6 +1,6 @@
 # Open bugs and leads
 
-The README's [known issues](../../README.md#known-issues) give each open bug's trigger, effect and test. This page adds why each is open, and lists
+The [known issues](../../docs/known-issues.md) give each open bug's trigger, effect and test. This page adds why each is open, and lists
 suspicions that nobody has reproduced. Models found and labelled all of them. Paths are under `crates/`.
 
 ## Open bugs with a test
@@ -11,9 +11,8 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A stalled promotion | The fence names the session that it replaces, which can log higher settings after the check. | The settings in the session's record, or a fence that names a position. |
 | No failover under frequent changes of the leader | The primary's silence lasts for one term. | Replicating it, as for a session with an idle timeout. |
 | A missing owner of 0.2.0 | The first claim takes an old recovery for a new one, and hides the later segments without an origin. | Evidence that the epoch has uploaded before, such as log that it has trimmed. |
-| The README's other rows with a test | The README gives it. | No fix was attempted. |
-| An index that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
-| A position with very many entries | The store indexes a position in one step. | A step that can pause inside a position. |
+| The other known issues with a test | Their rows give it. | No fix was attempted. |
+| History that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A truncation behind its writer's batches | No reserve holds a writer's whole window (../bugs/log/bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
 | A refused stream | The removed segment is the only proof against a diverged clone (../bugs/postgres/bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
 
