@@ -4,10 +4,12 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
-use surgepage_client::{Client, Position};
+use surgepage_client::{Client, ClusterStatus, Position};
 use surgepage_postgres_compute::RestoredDatabase;
+use surgepage_protocol::WorkerId;
+use surgepage_protocol::control::page_server::GetStoredShardMap;
 
-use super::log::find_surviving_log_start;
+use super::log::{find_surviving_log_start, has_every_shard};
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::position_arguments::{find_position_at, parse_time_or_utc};
 use crate::transfer::has_atomic_batches;
@@ -84,7 +86,12 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             common.output.print(&find_position_at(config, time).await?, ToString::to_string)
         }
         Action::Create(_) => {
-            let start = find_retained_log_start(&common.client.create_client()?).await?;
+            let client = common.client.create_client()?;
+            let status = client.get_cluster_status().await;
+            let start = find_retained_log_start(&client, &status).await?;
+            if config.is_imported == Some(true) {
+                check_shards_loaded(&client, status, start).await?;
+            }
             Archive::create_at(config, start).await?;
             common.output.print(&start, |start| {
                 format!(
@@ -96,23 +103,39 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     }
 }
 
+/// Fails unless every shard has a complete copy that the log after `start` can continue. The initial
+/// pages of a branch, restore or import are not in the log, and a new archive names no source.
+async fn check_shards_loaded(
+    client: &Client,
+    status: ClusterStatus,
+    start: Position,
+) -> anyhow::Result<()> {
+    let servers = Vec::from_iter(status.page_servers.into_iter().filter_map(|node| node.status));
+    let mut maps = Vec::from_iter(status.shard_map);
+    // Before a forced recovery, only the page servers may return a shard map.
+    if maps.is_empty() {
+        for server in &servers {
+            let worker = WorkerId { server: server.id, index: 0 };
+            maps.extend(client.call_worker(worker, &GetStoredShardMap {}).await?);
+        }
+    }
+    let newest_map = maps.iter().max_by_key(|map| (map.epoch, map.version));
+    anyhow::ensure!(
+        newest_map.is_some_and(|map| has_every_shard(&servers, map, start)),
+        "the running page servers lack a complete copy of every shard, so a new archive would miss \
+         pages; run them with the old [archive] until `status` shows no loading shard, and for a \
+         branch, first run `branch detach`"
+    );
+    Ok(())
+}
+
 /// Returns the oldest position that a majority of the replicas hold, so that one lost disk does not
 /// stop the first upload. They may trim everything before the start of an archive, so if a page
 /// server is down or needs older log, it is the oldest position of any replica.
-async fn find_retained_log_start(client: &Client) -> anyhow::Result<Position> {
-    let status = client.get_cluster_status().await;
-    let servers = status.page_servers.iter().flat_map(|node| &node.status);
-    let workers = Vec::from_iter(servers.flat_map(|server| &server.workers));
-    let is_attached_branch = client.get_config().is_imported == Some(true)
-        && !workers.is_empty()
-        && workers.iter().all(|worker| {
-            worker.defers_to_archive && worker.ready_shard_count + worker.loading_shard_count == 0
-        });
-    anyhow::ensure!(
-        !is_attached_branch,
-        "no page server holds a shard, so a new archive would get no pages; for a branch, first run \
-         `branch detach` with its old [archive], and wait until its shards are loaded"
-    );
+async fn find_retained_log_start(
+    client: &Client,
+    status: &ClusterStatus,
+) -> anyhow::Result<Position> {
     let Some(leader) = status.find_leader() else {
         let start = find_surviving_log_start(client.get_config()).await;
         return start.context("the log service has no leader");

@@ -9,6 +9,7 @@ mod replace_replica;
 mod replica_addresses;
 
 pub use force_recover::find_surviving_log_start;
+pub use recovery_checks::has_every_shard;
 
 /// Create or print the log, or replace lost log replicas
 #[derive(clap::Args)]

@@ -350,7 +350,7 @@ pub fn find_conflict(
 
 /// Returns whether `servers` hold a complete copy of every shard of `map`, which the log after
 /// `trimmed` can continue.
-fn has_every_shard(servers: &[ServerStatus], map: &ShardMap, trimmed: Position) -> bool {
+pub fn has_every_shard(servers: &[ServerStatus], map: &ShardMap, trimmed: Position) -> bool {
     let mut shard_counts = BTreeMap::<WorkerId, u32>::new();
     for worker in map.shards.iter().flat_map(|copies| copies.serving.iter().chain(&copies.loading))
     {

@@ -5,6 +5,7 @@ use std::fs;
 use surgepage_archive::Archive;
 use surgepage_client::{Client, ClusterConfig, FileId};
 use surgepage_local_cluster::ClusterLayout;
+use surgepage_protocol::control::page_server::WorkerStatus;
 
 use super::{PAGE_SERVERS, shorten_intervals, start_with_history, wait_until_archived};
 use crate::harness::{TestCluster, wait_until};
@@ -94,6 +95,68 @@ async fn restore_of_a_dead_source_serves_at_once_and_becomes_independent() {
     PAGE_SERVERS.into_iter().for_each(|node| restored.wipe(node).unwrap());
     restored.start_all().unwrap();
     append_and_compare(&client, &mut history, 200_000).await;
+}
+
+/// Waits until every page server answers, and `predicate` holds for each of its workers.
+async fn wait_for_workers(cluster: &TestCluster, predicate: fn(&WorkerStatus) -> bool) {
+    let client = cluster.connect();
+    wait_until("the log has a leader, and every worker has the expected status", async || {
+        let status = client.get_cluster_status().await;
+        status.find_leader()?;
+        let servers: Vec<_> =
+            status.page_servers.into_iter().map(|node| node.status).collect::<Option<_>>()?;
+        servers.iter().flat_map(|server| &server.workers).all(predicate).then_some(())
+    })
+    .await;
+}
+
+/// Restarts every node of `cluster` with an archive URL that holds no archive.
+async fn restart_with_new_archive_url(cluster: &mut TestCluster) {
+    cluster.kill_all();
+    cluster.update_config(|config| config.archive.as_mut().unwrap().url += "-new").unwrap();
+    cluster.start_all().unwrap();
+    wait_for_workers(cluster, |_| true).await;
+}
+
+#[tokio::test]
+async fn branch_that_is_restarted_with_a_new_archive_url_gets_no_archive() {
+    let (parent, mut history) = start_with_history(50_000).await;
+    let mut branch = create_target(&parent, &history, &["branch", "create"]);
+    branch.start_and_wait().await;
+    append_and_compare(&branch.connect(), &mut history, 50_000).await;
+    let old_archive = branch.get_config().archive.clone();
+    restart_with_new_archive_url(&mut branch).await;
+    branch.run_command(&["archive", "create"]).expect_error(1, "first run `branch detach`");
+
+    branch.kill_all();
+    branch.update_config(|config| config.archive = old_archive).unwrap();
+    branch.start_and_wait().await;
+    append_and_compare(&branch.connect(), &mut history, 50_000).await;
+}
+
+#[tokio::test]
+async fn restore_gets_a_new_archive_only_once_its_shards_are_loaded() {
+    let (source, mut history) = start_with_history(50_000).await;
+    source.kill_all();
+    let mut restored = create_target(&source, &history, &["restore", "--no-wait"]);
+    let source_path = source.directory.path().join("archive");
+    fs::rename(&source_path, source_path.with_extension("unmounted")).unwrap();
+    restored.start_all().unwrap();
+    wait_for_workers(&restored, |worker| worker.loading_shard_count > 0).await;
+    let old_archive = restored.get_config().archive.clone();
+    restart_with_new_archive_url(&mut restored).await;
+    restored.run_command(&["archive", "create"]).expect_error(1, "complete copy of every shard");
+
+    restored.kill_all();
+    fs::rename(source_path.with_extension("unmounted"), source_path).unwrap();
+    restored.update_config(|config| config.archive = old_archive).unwrap();
+    restored.start_all().unwrap();
+    wait_for_workers(&restored, WorkerStatus::is_healthy).await;
+    drop(source);
+    restart_with_new_archive_url(&mut restored).await;
+    restored.kill(PAGE_SERVERS[0]);
+    restored.run_command(&["archive", "create"]).expect_success();
+    append_and_compare(&restored.connect(), &mut history, 50_000).await;
 }
 
 #[tokio::test]
