@@ -66,7 +66,9 @@ shard moves, three generations of branches, and `--no-wait` restores of the thre
 - A read gave up after eight unusable runs, with `corrupt`. It now continues as long as each attempt excludes another run.
 - The archive of 0.1.0 has no owner, so it looked unused, and got a pin that its replicas would ignore.
 - A wiped server answered `too_old` for the current position, if the archive lacked a base for that read. That is now `unavailable`, and the retry starts the tail again.
-- `archive create` on an attached branch forgot the parent, so the branch took writes that no shard could load. It now refuses.
+- `archive create` on an attached branch forgot the parent, so the branch took writes that no shard could load. The first refusal relied on `defers_to_archive`, so it missed page servers
+  that already had the new URL, and an incomplete `--no-wait` restore. With `is_imported`, the command now needs a complete copy of every shard, by the check of `log force-recover`.
+  Page servers that restart with the new URL get no shard map from the log, so it then takes their stored one. The cost: such a cluster's page servers must run.
 - With the parent's archive unmounted, a branch answered `corrupt`, and suggested `archive create`.
 - A PostgreSQL branch had its parent's subscriptions enabled. The catalog is in the pages, so `branch create` sets `max_logical_replication_workers = 0` instead.
 
@@ -80,5 +82,5 @@ shard moves, three generations of branches, and `--no-wait` restores of the thre
    A root has all of its run's truncations. One server merges a 1 TiB run, which a restart repeats.
 5. **Loading.** The reconstruction's thread and the worker alternate; read the next shard during the install. Then rebuild from the runs, whose order suits that, and delete `shard-log/` and the spill file.
 6. **Branches.** Keep the cache on disk, and roll cached pages forward when the archived end moves. `branch create` at the end of the log waits up to `upload_interval`.
-7. **Stale branch pins** of a crashed `branch create` stay until `branch delete ID`. `archive create` recognizes an attached branch only while its page servers run with the old archive, and no incomplete restore. The log should record the source.
+7. **Stale branch pins** of a crashed `branch create` stay until `branch delete ID`. The log should record the source, so that `archive create` need not ask the page servers of an independent cluster.
 8. Metrics for the unindexed log and for reads from the archive; temporary S3 credentials, which a source's stored `credentials_file` also lacks; hedged uploads.
