@@ -33,17 +33,22 @@ impl Drop for PendingPromotion {
     }
 }
 
-/// Returns once the node, which runs with `capacity_settings`, has caught up.
+/// Returns once the node, which runs with `capacity_settings`, has caught up. A repeated attempt
+/// passes the same `pending`, so that no record is replayed under other rules between the attempts.
 pub async fn prepare_promotion(
     context: &NodeContext,
     capacity_settings: [u32; 5],
-) -> Result<PendingPromotion> {
+    pending: &mut Option<PendingPromotion>,
+) -> Result<()> {
     check_server(&context.data_directory, capacity_settings)?;
     context.slru_history.restore_before_takeover().await?;
     context.file_inventory.check_files(|_| true).await?;
     let mut target = find_replay_target(context).await?;
-    let promotion = PendingPromotion(context.data_directory.join(PENDING_PROMOTION_PATH));
-    std::fs::File::create_new(&promotion.0).with_path(&promotion.0)?;
+    let path = context.data_directory.join(PENDING_PROMOTION_PATH);
+    if pending.is_none() {
+        *pending = Some(PendingPromotion(path.clone()));
+        std::fs::File::create_new(&path).with_path(&path)?;
+    }
     for _ in 0..MAX_ROUND_COUNT {
         let start_time = Instant::now();
         wait_for_replay(context, target).await?;
@@ -53,7 +58,7 @@ pub async fn prepare_promotion(
         target = find_replay_target(context).await?;
     }
     // The fence can arrive after the start of a primary with higher settings than this check sees.
-    std::fs::write(&promotion.0, "caught up").with_path(&promotion.0)?;
+    std::fs::write(&path, "caught up").with_path(&path)?;
     check_server(&context.data_directory, capacity_settings)?;
     check_databases(&context.data_directory)?;
     if context.store.check_stream_end(context.client.get_saved_position().await?).await? {
@@ -63,7 +68,7 @@ pub async fn prepare_promotion(
              that server's configuration, run `surgepage postgres end-stream --accept-loss`"
         );
     }
-    Ok(promotion)
+    Ok(())
 }
 
 async fn find_replay_target(context: &NodeContext) -> Result<Position> {
