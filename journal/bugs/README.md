@@ -76,6 +76,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Cancelled reads kept a subscription on a silent replica](client/bug-clients-subscription-cancel-no-failover.md)
 - [A subscription never passed a batch whose transfer took over 2 s](client/bug-clients-subscription-large-batch.md)
 - [A delayed copy of a request undid a later request](client/bug-delayed-renewal-ends-lease.md)
+- [A transaction that was too large for an index was repeated forever](client/bug-fenced-transaction-repeats-forever.md)
 - [`get_file_size` returned one copy's permanent error](client/bug-file-size-fails-with-one-copy.md)
 - [The old log answered a position of the new log](client/bug-history-known-1-position-without-epoch.md)
 - [An idle Python client accepted pages from a revoked page server](client/bug-idle-client-trusts-revoked-server.md)
@@ -83,6 +84,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A read reported a final error while the intact copy was only down](client/bug-input-corrupt-error-while-other-copy-is-down.md)
 - [False replies to a resent sequence number](client/bug-input-j10-sequence-replies.md)
 - [An interrupted Python subscription skipped a batch](client/bug-interrupted-subscription-skips-batch.md)
+- [A conditional append was saved after it was reported as invalid](client/bug-invalid-conditional-append-is-saved.md)
 - [A large batch of existing pages waited forever](client/bug-large-batch-waits-forever.md)
 - [A read without a position failed as `too_old`](client/bug-latest-read-fails-as-too-old.md)
 - [The clients' references overstated a lease's duration](client/bug-lease-duration-overstated.md)
@@ -322,6 +324,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A stock standby joined two histories after a restore](postgres/bug-pgslot-standby-follows-restored-history.md)
 - [An unreadable `postgresql.conf` was deleted from the cluster](postgres/bug-pgslot-unreadable-configuration-is-deleted.md)
 - [A private key that root owned with mode 0640 was refused](postgres/bug-private-key-of-root-refused.md)
+- [A session that outlasted a promotion broke logical slots](postgres/bug-promoted-session-prunes-catalog-rows.md)
 - [A promotion ended when one call of its fence took 10 s](postgres/bug-promotion-ends-at-slow-fence.md)
 - [A promotion invalidated a stock standby's synchronized slot](postgres/bug-promotion-invalidates-synchronized-slot.md)
 - [A promotion replaced the node's open log file](postgres/bug-promotion-moves-open-log-file.md)
@@ -333,6 +336,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A sequence repeated values after an aborted `ALTER SEQUENCE`](postgres/bug-repair-uses-aborted-sequence-options.md)
 - [A repeated restore left a gap in the WAL before the log](postgres/bug-repeated-restore-leaves-wal-gap.md)
 - [A replaced primary acknowledged the commit of an open transaction](postgres/bug-replaced-primary-acknowledges-commit.md)
+- [A restart of a streamed server made a second primary](postgres/bug-restart-of-streamed-server-causes-takeover.md)
 - [A restartpoint during a promotion invalidated a slot](postgres/bug-restartpoint-invalidates-loading-slot.md)
 - [A restore failed on a lost chunk that an older snapshot does not need](postgres/bug-restore-fails-on-lost-chunk.md)
 - [A restored page kept the LSN from before its image](postgres/bug-restored-page-keeps-old-lsn.md)
@@ -346,6 +350,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A stray file in `pg_twophase` stopped snapshots](postgres/bug-stray-twophase-file-loses-unlogged-tables.md)
 - [Two certificate checks of the stream were lenient](postgres/bug-stream-certificate-checks.md)
 - [The snapshot of a resumed stream's end was taken for an orphan](postgres/bug-stream-end-snapshot-taken-for-orphan.md)
+- [A successor with an old `wal_level` never took over](postgres/bug-successor-keeps-old-slot-settings.md)
 - [A switch record that filled its segment crashed the primary](postgres/bug-switch-record-at-segment-end.md)
 - [A killed postmaster left backends and their clients waiting](postgres/bug-t11pg-killed-postmaster-leaves-hung-backends.md)
 - [SIGTERM to all of a node's processes hung the shutdown](postgres/bug-t11pg-sigterm-to-all-processes-hangs-shutdown.md)
@@ -413,6 +418,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A lack of file descriptors counted as an unreadable block](store/bug-other-error-taken-for-media-error.md)
 - [Another process took a page server's released reserve](store/bug-other-process-takes-disk-reserve.md)
 - [A page that was damaged on every copy stayed corrupt](store/bug-page-damaged-on-every-copy.md)
+- [The program's own pages took the memory that was reserved for the index](store/bug-program-pages-take-index-reserve.md)
 - [Steady truncations starved a drop of a range of files](store/bug-range-drop-starved.md)
 - [A read error during a drain lost a page's only intact copy](store/bug-read-error-in-drain-loses-intact-page.md)
 - [Holes between record buffers took a page server past `memory_limit`](store/bug-record-buffer-holes-exceed-memory-limit.md)
