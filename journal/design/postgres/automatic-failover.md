@@ -93,3 +93,9 @@ successor, but not the last tenth. The kept cache was not measured without the l
 
 - A primary that reaches the log but not the page servers, or not its clients, is not replaced.
 - A leader that changes at least every 3 s prevents a failover, and each change forgets the count of crashes.
+
+## A repeated promotion
+
+A manual promotion whose fence is refused repeats its checks. The first version removed the file that marks a pending promotion between the attempts.
+A newer primary's higher settings were then lowered if replay met them inside an attempt, and refused if it met them in the gap, which failed
+`stalled_promotion_replaces_a_primary_with_higher_capacity_settings` once on a loaded machine. The file now stays until the last attempt ends.
