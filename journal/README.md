@@ -138,6 +138,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [The standard runs on the new store, and the saturation guard](measurements/rated-load.md)
 - [Sizing the rehearsal](measurements/rehearsal.md)
 - [Earlier runs with many page servers](measurements/scale-out-runs.md). **Superseded** by [relays.md](design/log/relays.md).
+- [Where the time goes on many machines](measurements/where-the-time-goes-on-many-machines.md)
 - [Reads during single failures](measurements/single-failures.md)
 
 ## Reviews
