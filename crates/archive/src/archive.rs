@@ -19,6 +19,7 @@ use crate::backend::{Backend, MAX_SMALL_REQUESTS_IN_FLIGHT};
 use crate::envelope::{Envelope, FORMAT_VERSION};
 use crate::lineage_filter::LineageCache;
 use crate::paths::{IDENTITY_PATH, MANIFEST_DIRECTORY};
+use crate::restore::SOURCE_PINNED_PATH;
 use crate::source::SOURCE_LINKED_PATH;
 use crate::{ArchiveError, ReadCounters, SourceLink};
 
@@ -265,6 +266,7 @@ impl Archive {
         self.write_body(&IMPORT_COMPLETE_PATH.into(), &[], PutMode::Overwrite).await?;
         if self.identity.source.is_some() {
             self.backend.delete(&SOURCE_LINKED_PATH.into()).await?;
+            self.backend.delete(&SOURCE_PINNED_PATH.into()).await?;
         }
         Ok(())
     }

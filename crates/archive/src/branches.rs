@@ -1,4 +1,4 @@
-//! The pins of an archive's branches.
+//! The pins of an archive's branches, and of its incomplete restores.
 //!
 //! A pin keeps one snapshot of each shard, and the log from there to the branch's position. It is
 //! written before the branch exists, and deleted after the branch has stopped needing it.
@@ -42,6 +42,9 @@ pub struct BranchDetails {
     pub address: ArchiveAddress,
     /// When the pin was written.
     pub creation_time: SystemTime,
+    /// Whether the cluster is a restore, which deletes the pin once it has copied the pages.
+    #[serde(default)]
+    pub is_restore: bool,
 }
 
 fn build_pin_path(position: Position, id: Uuid) -> Path {
@@ -69,26 +72,54 @@ impl Archive {
         try_join_all(self.list_branch_pins().await?.into_iter().map(read_pin)).await
     }
 
-    /// Makes the new cluster `target` a branch at its `start_position`. It can be repeated.
-    pub async fn create_branch(&self, target: &ClusterConfig) -> Result<(), ArchiveError> {
-        let lineage = self.read_lineage().await?;
+    /// Writes the pin of `target` unless it exists, and returns whether it has. The pin holds only
+    /// after [`Self::check_pin_is_timely`].
+    pub(crate) async fn write_pin(
+        &self,
+        target: &ClusterConfig,
+        is_restore: bool,
+    ) -> Result<bool, ArchiveError> {
+        let (lineage, unpinned_source, pins) = tokio::try_join!(
+            self.read_lineage(),
+            self.find_unpinned_source(),
+            self.list_branch_pins()
+        )?;
         // Release 0.1.0 records no owner, and no release before 0.3.0 a creation time.
         let is_unused = lineage.get_epoch() == ANY_EPOCH && self.identity.creation_time.is_some();
         if !lineage.names_origins && !is_unused {
             return Err(ArchiveError::Invalid(
-                "a log replica of release 0.2.0 or older would ignore the branch's pin; finish the \
-                 upgrade, or use `restore`".to_owned(),
+                "a log replica of release 0.2.0 or older would ignore the pin; finish the upgrade"
+                    .to_owned(),
             ));
         }
-        let (position, id) = (target.start_position, target.cluster_id);
-        let is_new = !self.list_branch_pins().await?.contains(&(position, id));
-        let path = build_pin_path(position, id);
-        if is_new {
-            self.check_target(target).await?;
-            let (address, creation_time) = (ArchiveAddress::new(target)?, SystemTime::now());
-            self.write_json(&path, &BranchDetails { address, creation_time }, PutMode::Overwrite)
-                .await?;
+        if let Some(url) = unpinned_source {
+            return Err(ArchiveError::Invalid(format!(
+                "cluster {} reads from the archive at {url} without a pin; complete its restore",
+                self.cluster_id
+            )));
         }
+        let (position, id) = (target.start_position, target.cluster_id);
+        if pins.contains(&(position, id)) {
+            return Ok(false);
+        }
+        self.check_target(target).await?;
+        let (address, creation_time) = (ArchiveAddress::new(target)?, SystemTime::now());
+        let details = BranchDetails { address, creation_time, is_restore };
+        self.write_json(&build_pin_path(position, id), &details, PutMode::Overwrite).await?;
+        Ok(true)
+    }
+
+    pub(crate) async fn delete_pin(
+        &self,
+        position: Position,
+        id: Uuid,
+    ) -> Result<(), ArchiveError> {
+        self.backend.delete(&build_pin_path(position, id)).await
+    }
+
+    /// Makes the new cluster `target` a branch at its `start_position`. It can be repeated.
+    pub async fn create_branch(&self, target: &ClusterConfig) -> Result<(), ArchiveError> {
+        let (position, is_new) = (target.start_position, self.write_pin(target, false).await?);
         let link_branch = async {
             // An earlier run may have crashed before this check, but then it has not linked the branch.
             if let Err(error) = self.check_pin_is_timely(position).await
@@ -102,9 +133,9 @@ impl Archive {
         let result = link_branch.await;
         // After an outage, the branch may exist.
         if is_new && result.as_ref().is_err_and(|error| !error.is_outage()) {
-            self.backend.delete(&path).await?;
+            self.delete_pin(position, target.cluster_id).await?;
         }
-        result?.check_unused().await.map(drop)
+        result?.check_unused().await
     }
 
     /// Copies the pages that this branch still reads from its parent, and then deletes its pin.
@@ -117,7 +148,7 @@ impl Archive {
         let summary = self.copy_source_pages(&self.list_shards(), options, usize::MAX).await?;
         // The pin is the only other way to these pages.
         self.verify_initial_snapshots().await?;
-        delete_pin(&parent, self.identity.start_position, self.cluster_id).await?;
+        delete_parent_pin(&parent, self.identity.start_position, self.cluster_id).await?;
         Ok(summary)
     }
 
@@ -150,20 +181,41 @@ impl Archive {
             archive.delete_all(archive.backend.list_descendants(&directory.into()).await?).await?;
         }
         archive.delete_all(TOP_LEVEL_OBJECTS.map(Path::from).into()).await?;
-        delete_pin(&parent, config.start_position, id).await?;
+        delete_parent_pin(&parent, config.start_position, id).await?;
         archive.backend.delete(&IDENTITY_PATH.into()).await
     }
 
     /// Like [`Self::delete_branch`], for one of [`Self::list_branches`]. If that branch's archive is
-    /// gone or unknown, it deletes only the pin.
+    /// gone or unknown, it deletes only the pin. So it does for a restore that can do without it.
     pub async fn delete_listed_branch(&self, pin: &BranchPin) -> Result<(), ArchiveError> {
-        if let Some(details) = &pin.details {
-            match Self::delete_branch(&details.address.to_config()).await {
+        if let Some(BranchDetails { address, is_restore, .. }) = &pin.details {
+            let result = match is_restore {
+                true => Self::cancel_restore(&address.to_config()).await,
+                false => Self::delete_branch(&address.to_config()).await,
+            };
+            match result {
                 Err(ArchiveError::NotCreated { .. } | ArchiveError::OtherCluster { .. }) => {}
-                result => return result,
+                result => result?,
             }
         }
-        self.backend.delete(&build_pin_path(pin.position, pin.id)).await
+        self.delete_pin(pin.position, pin.id).await
+    }
+
+    /// Ends the restore `config` unless it is complete. It fails if its nodes may have taken writes.
+    async fn cancel_restore(config: &ClusterConfig) -> Result<(), ArchiveError> {
+        let archive = Self::connect(config, false).await?.load_identity().await?;
+        if archive.is_import_complete().await? {
+            return Ok(());
+        }
+        archive.check_no_branches().await?;
+        if archive.unlink_source().await? {
+            return Ok(());
+        }
+        Err(ArchiveError::Invalid(format!(
+            "cluster {} is a started restore that has not copied its pages; let it finish, or stop \
+             it and delete its archive at {}",
+            archive.cluster_id, archive.config.url
+        )))
     }
 
     async fn check_no_branches(&self) -> Result<(), ArchiveError> {
@@ -177,13 +229,13 @@ impl Archive {
 }
 
 /// A parent that no longer exists has no pin.
-async fn delete_pin(
+async fn delete_parent_pin(
     parent: &ClusterConfig,
     position: Position,
     id: Uuid,
 ) -> Result<(), ArchiveError> {
     match Archive::open(parent).await {
         Err(ArchiveError::NotCreated { .. }) => Ok(()),
-        result => result?.backend.delete(&build_pin_path(position, id)).await,
+        result => result?.delete_pin(position, id).await,
     }
 }

@@ -6,7 +6,8 @@
 //! | `owners/GENERATION` | The log that may write the archive, and its lineage. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `source-linked` | Exists while a restore or a branch serves from the source that `identity` names. |
-//! | `branches/POSITION-ID` | The pin of a branch. |
+//! | `source-pinned` | Exists while that source has a pin for the restore. |
+//! | `branches/POSITION-ID` | The pin of a branch, or of an incomplete restore. |
 //! | `log/DIRECTORY/END-START-ORIGIN-TIME` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
 //! | `delays/END-START` | Says that the log from `START` to `END` was uploaded late. |
@@ -51,6 +52,7 @@ mod read_ahead;
 mod reconstruct;
 mod reconstruct_options;
 mod record_spill;
+mod restore;
 mod retention;
 mod scrub;
 mod segment_name;
@@ -84,6 +86,7 @@ pub use page_reader::{PageReader, ReaderOptions};
 pub use page_window::PageHistory;
 pub use reconstruct::{LogReconstructor, Reconstruction};
 pub use reconstruct_options::ReconstructOptions;
+pub use restore::link_restore;
 pub use retention::UnrecordedTime;
 pub use scrub::ScrubItem;
 pub use segment_name::{SegmentRange, SegmentStamp, StoredSegment};
@@ -91,4 +94,4 @@ pub use selected_pages::SelectedPages;
 pub use shard_log::compute_chunk_bytes;
 pub use shard_tasks::TransferSummary;
 pub use snapshot::{MAX_BLOCK_PAGES, SnapshotWriter, StoredPage};
-pub use source::{ArchiveAddress, SourceLink, link_restore, restore_cluster};
+pub use source::{ArchiveAddress, SourceLink};

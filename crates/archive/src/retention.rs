@@ -117,7 +117,7 @@ impl Archive {
             Some((end, _)) if !is_current && position < *end => {
                 Err(ArchiveError::Invalid(format!(
                     "the last retention pass has not recorded what it expires, so no position before \
-                 {end} can be pinned; retry once a pass has succeeded, or use `restore`"
+                 {end} can be pinned; retry once a pass has succeeded"
                 )))
             }
             _ => Ok(()),
@@ -172,18 +172,6 @@ impl Archive {
             };
         }
         Ok(())
-    }
-
-    /// Returns how long `position` stays inside the retention, while the log has a leader.
-    pub async fn find_remaining_retention(
-        &self,
-        position: Position,
-    ) -> Result<Duration, ArchiveError> {
-        let Ages { retention_start, log_ends, .. } = self.read_ages().await?;
-        let next_end = log_ends.into_iter().find(|(end, _)| *end > position);
-        let age =
-            if position < retention_start { Duration::MAX } else { next_end.unwrap_or_default().1 };
-        Ok(self.config.retention.saturating_sub(age))
     }
 
     /// Returns the snapshots from which `position` is rebuilt, and the names of all that it may need.

@@ -2,7 +2,7 @@
 //!
 //! A shard without a snapshot is read from the source, at this archive's start position. The copy
 //! writes a snapshot of that position for each shard, after which the source is no longer needed.
-//! The source is only ever opened read-only.
+//! Nothing in the source changes, except for the pin of this archive.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +14,7 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
 use crate::import::{ShardSource, start_import, write_initial_snapshots};
+use crate::paths::MANIFEST_DIRECTORY;
 use crate::{Archive, ArchiveError, ReconstructOptions, TransferSummary};
 
 /// Exists while the archive can serve from its source, and needs it.
@@ -63,7 +64,7 @@ pub struct SourceLink {
     /// Where it is.
     pub address: ArchiveAddress,
     archive_id: Uuid,
-    /// Whether the source has a pin for this cluster, whose pages are copied only on request.
+    /// Whether the pages are copied only on request. The source then always has a pin.
     pub is_branch: bool,
 }
 
@@ -107,8 +108,14 @@ impl Archive {
 
     /// Opens the source read-only, if there is one. Its reads count as this archive's.
     pub(crate) async fn open_source(&self) -> Result<Option<Self>, ArchiveError> {
+        let mut source = self.open_writable_source().await?;
+        source.iter_mut().for_each(|source| source.backend.is_read_only = true);
+        Ok(source)
+    }
+
+    pub(crate) async fn open_writable_source(&self) -> Result<Option<Self>, ArchiveError> {
         let Some(link) = &self.source else { return Ok(None) };
-        let mut source = match Self::open_read_only(&link.address.to_config()).await {
+        let mut source = match Self::open(&link.address.to_config()).await {
             Err(ArchiveError::NotCreated { url }) => Err(ArchiveError::MissingSource { url }),
             result => result,
         }?;
@@ -155,14 +162,14 @@ impl Archive {
     }
 
     /// Fails if a repeated command would pass a cluster that has taken writes off as a new one.
-    pub(crate) async fn check_unused(self) -> Result<Self, ArchiveError> {
-        if self.has_started().await? {
-            let url = self.config.url;
+    pub async fn check_unused(&self) -> Result<(), ArchiveError> {
+        if self.has_started().await? && self.find_unpinned_source().await?.is_none() {
+            let url = &self.config.url;
             return Err(ArchiveError::Invalid(format!(
                 "the archive at {url} already holds a started cluster"
             )));
         }
-        Ok(self)
+        Ok(())
     }
 
     /// Checks what a target needs to start from this archive, without reading pages or log.
@@ -215,35 +222,18 @@ impl Archive {
             let source = ShardSource::Archive(Box::new(reconstruction));
             page_count = write_initial_snapshots(self, uncopied, source, task_count).await?;
         }
-        if self.source.is_some()
+        if let Some(link) = &self.source
             && self.list_uncopied_shards(&self.list_shards()).await?.0.is_empty()
         {
+            // Nothing would repeat the deletion after the mark.
+            if !link.is_branch {
+                self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
+                self.unpin_source().await;
+            }
             self.mark_import_complete().await?;
         }
         Ok(TransferSummary { position, page_count, resumed_shard_count })
     }
-}
-
-/// Creates the archive of the new cluster `target`, which serves the pages that `source` has at the
-/// `start_position` of `target`. It fails if `source` lacks a snapshot or a segment for that.
-pub async fn link_restore(
-    source: &Archive,
-    target: &ClusterConfig,
-) -> Result<Archive, ArchiveError> {
-    source.check_target(target).await?;
-    source.check_sources(target.start_position).await?;
-    source.link_target(target, false).await?.check_unused().await
-}
-
-/// Like [`link_restore`], and copies every page.
-pub async fn restore_cluster(
-    source: &Archive,
-    target: &ClusterConfig,
-    options: ReconstructOptions,
-) -> Result<TransferSummary, ArchiveError> {
-    source.check_target(target).await?;
-    let archive = source.link_target(target, false).await?;
-    archive.copy_source_pages(&archive.list_shards(), options, usize::MAX).await
 }
 
 #[cfg(test)]

@@ -76,20 +76,19 @@ impl NewClusterArguments {
 
 impl NewCluster {
     /// Adds what the nodes need beside the pages, unless they have started. The archive must exist.
-    pub async fn finish(self) -> anyhow::Result<PathBuf> {
+    pub async fn finish(&mut self) -> anyhow::Result<()> {
         let Self { config, config_path, database, .. } = self;
-        if let Some(database) = database
-            && !Archive::open(&config).await?.has_started().await?
+        if let Some(database) = database.take()
+            && !Archive::open(config).await?.has_started().await?
         {
-            database.upload(&config).await?;
+            database.upload(config).await?;
         }
-        update_config_file(&config_path, &config).with_context(|| {
+        update_config_file(config_path, config).with_context(|| {
             format!(
                 "cannot set start_position = {} in {}",
                 config.start_position,
                 config_path.display()
             )
-        })?;
-        Ok(config_path)
+        })
     }
 }

@@ -95,7 +95,7 @@ pub fn format_summary(verb: &str, summary: &TransferSummary, start_time: Instant
         format!("{verb} {page_count} pages ({size}) at position {position} in {seconds:.1} s");
     match resumed_shard_count {
         0 => text,
-        _ => format!("{text}; an earlier run had completed {resumed_shard_count} shards"),
+        _ => format!("{text}; {resumed_shard_count} shards were already complete"),
     }
 }
 

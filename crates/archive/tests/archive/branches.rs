@@ -5,8 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use surgepage_archive::{Archive, link_restore};
-use surgepage_config::ArchiveConfig;
+use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::{PageId, Position};
+use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::fixture::{Fixture, RECORD_COUNT, SHARD_COUNT, assert_error, build_config};
@@ -121,10 +122,6 @@ async fn branch_outside_the_retention_is_refused_and_leaves_no_pin() -> Result<(
     parent.assert_pages_match(650).await?;
     assert_error(parent.create_branch(650, 8, 1).await, "older than the archive retains");
     assert!(parent.archive.list_branches().await?.is_empty());
-    assert_eq!(
-        parent.archive.find_remaining_retention(parent.get_position(650)).await?,
-        Duration::ZERO
-    );
     parent.create_branch(RECORD_COUNT, 8, 1).await?;
     Ok(())
 }
@@ -203,4 +200,66 @@ async fn restore_serves_before_its_copy_and_refuses_a_source_with_a_gap() -> Res
     let archive = Archive::open(&target).await?;
     assert!(archive.get_source().is_none());
     assert_positions_match(&source, &create_reader(&archive), [1400]).await
+}
+
+/// Links a restore of `source` after `record_count` records, in the directory `name`.
+async fn link_target(
+    source: &Fixture,
+    name: &str,
+    record_count: usize,
+) -> Result<(ClusterConfig, Archive)> {
+    let archive = ArchiveConfig::for_directory(&source.directory.path().join(name));
+    let config = build_config(archive, source.get_position(record_count));
+    let archive = link_restore(&source.archive, &config).await?;
+    Ok((config, archive))
+}
+
+#[tokio::test]
+async fn pin_of_a_restore_outlasts_the_retention_and_ends_with_the_copy() -> Result<()> {
+    let source = create_parent().await?;
+    let (config, archive) = link_target(&source, "target", 650).await?;
+    assert!(archive.find_unpinned_source().await?.is_some());
+    archive.pin_source().await?;
+    assert_eq!(archive.find_unpinned_source().await?, None);
+    archive.claim_ownership(&Lineage::default()).await?;
+    let pins = source.archive.list_branches().await?;
+    assert_error(source.archive.delete_listed_branch(&pins[0]).await, "is a started restore");
+
+    expire_log(&source.archive, Position::MAX).await?;
+    assert_error(source.archive.check_archived(config.start_position).await, "older than");
+    assert_positions_match(&source, &create_reader(&archive), [650]).await?;
+    archive.complete_restore(source.build_options()).await?;
+    assert!(source.archive.list_branches().await?.is_empty());
+    assert_eq!(archive.find_unpinned_source().await?, None);
+    fs::remove_dir_all(source.directory.path().join("archive"))?;
+    assert_positions_match(&source, &create_reader(&Archive::open(&config).await?), [650]).await
+}
+
+#[tokio::test]
+async fn restore_outside_the_retention_stays_unpinned_and_passes_no_pin_on() -> Result<()> {
+    let source = create_parent().await?;
+    expire_log(&source.archive, Position(0)).await?;
+    let (config, archive) = link_target(&source, "target", 650).await?;
+    assert_error(archive.pin_source().await, "older than the archive retains");
+    assert!(source.archive.list_branches().await?.is_empty());
+    assert!(archive.find_unpinned_source().await?.is_some());
+
+    let branch_archive = ArchiveConfig::for_directory(&source.directory.path().join("branch"));
+    let branch = build_config(branch_archive, config.start_position);
+    assert_error(archive.create_branch(&branch).await, "without a pin");
+    archive.complete_restore(source.build_options()).await?;
+    assert_eq!(archive.find_unpinned_source().await?, None);
+    Ok(archive.create_branch(&branch).await?)
+}
+
+#[tokio::test]
+async fn restore_whose_pin_is_deleted_cannot_start() -> Result<()> {
+    let source = create_parent().await?;
+    let (config, archive) = link_target(&source, "target", 650).await?;
+    archive.pin_source().await?;
+    source.archive.delete_listed_branch(&source.archive.list_branches().await?[0]).await?;
+    assert!(source.archive.list_branches().await?.is_empty());
+    assert!(archive.find_unpinned_source().await?.is_some());
+    assert_error(Archive::open(&config).await, "is not complete");
+    Ok(())
 }

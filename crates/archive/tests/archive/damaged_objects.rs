@@ -5,7 +5,7 @@ use std::os::unix::net::UnixListener;
 use std::path::Path;
 
 use anyhow::Result;
-use surgepage_archive::{Archive, restore_cluster};
+use surgepage_archive::Archive;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::{ShardId, ShardSet};
@@ -169,7 +169,7 @@ async fn archive_opens_with_a_damaged_import_complete_object() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..100, 100).await?;
     let target = build_target(&fixture, fixture.get_position(100));
-    restore_cluster(&fixture.archive, &target, fixture.build_options()).await?;
+    fixture.restore(&fixture.archive, &target).await?;
     let path = fixture.directory.path().join("target/import-complete");
     flip_last_bit(&path)?;
     let archive = Archive::open(&target).await?;

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use surgepage_archive::{
     Archive, ArchiveError, LogUploader, PageDirectory, PageSource, SnapshotWriter, StoredPage,
-    export_pages, find_interrupted_export, import_pages, restore_cluster,
+    export_pages, find_interrupted_export, import_pages,
 };
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
@@ -107,8 +107,7 @@ async fn import_refuses_a_file_that_changes_after_its_verification() -> Result<(
 async fn restore_resumes_only_from_the_same_archive_into_an_unused_target() -> Result<()> {
     let fixture = Fixture::create().await?;
     let target = build_target(&fixture, fixture.get_position(0));
-    let restore_from =
-        async |source| restore_cluster(source, &target, fixture.build_options()).await;
+    let restore_from = async |source| fixture.restore(source, &target).await;
     restore_from(&fixture.archive).await?;
     let archive = Some(ArchiveConfig::for_directory(&fixture.directory.path().join("copy")));
     let copy =

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use anyhow::Result;
 use surgepage_archive::{
     Archive, ArchiveError, LogSorter, LogUploader, ReconstructOptions, SegmentRange, SegmentStamp,
-    SnapshotWriter, SortedLog, StoredPage,
+    SnapshotWriter, SortedLog, StoredPage, TransferSummary, link_restore,
 };
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::native::{NativeFormat, Operation, RECORD_HEADER_BYTES, encode_record};
@@ -96,6 +96,15 @@ impl Fixture {
             (record_count..RECORD_COUNT).map(|index| generate_record(seed * RECORD_COUNT + index));
         let records = self.records[..record_count].iter().cloned().chain(own_records).collect();
         Ok(Self { directory, archive: Archive::open(&config).await?, config, log: None, records })
+    }
+
+    /// Copies the `start_position` of `target` from `source`.
+    pub async fn restore(
+        &self,
+        source: &Archive,
+        target: &ClusterConfig,
+    ) -> Result<TransferSummary, ArchiveError> {
+        link_restore(source, target).await?.complete_restore(self.build_options()).await
     }
 
     pub fn set_record_count(&mut self, record_count: usize) {

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use surgepage_archive::{Archive, ArchiveError, restore_cluster};
+use surgepage_archive::{Archive, ArchiveError};
 use surgepage_format::compute_checksum;
 use uuid::Uuid;
 
@@ -24,7 +24,7 @@ async fn restore_objects(fixture: &Fixture) -> Result<Vec<String>, ArchiveError>
     let mut target = build_target(fixture, fixture.get_position(10));
     // Every call uses the same target directory.
     target.cluster_id = Uuid::from_u128(1);
-    restore_cluster(&fixture.archive, &target, fixture.build_options()).await?;
+    fixture.restore(&fixture.archive, &target).await?;
     Archive::open(&target).await?.list_objects("").await
 }
 

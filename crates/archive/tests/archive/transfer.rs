@@ -6,7 +6,7 @@ use std::{fs, io};
 use anyhow::Result;
 use surgepage_archive::{
     Archive, Extent, PageDirectory, PageSource, SnapshotWriter, StoredPage, export_pages,
-    import_pages, restore_cluster,
+    import_pages,
 };
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::{Page, PageId, Position};
@@ -103,8 +103,7 @@ async fn restore_copies_the_pages_of_a_position_and_the_named_objects() -> Resul
     let fixture = Fixture::create().await?;
     fill_archive(&fixture).await?;
     fixture.archive.put_object("engine/control", "contents".into()).await?;
-    let restore =
-        async |target| restore_cluster(&fixture.archive, target, fixture.build_options()).await;
+    let restore = async |target| fixture.restore(&fixture.archive, target).await;
     let future_target = build_target(&fixture, Position::MAX);
     assert_error(restore(&future_target).await, "is not archived");
     assert_error(restore(&fixture.config).await, "its own cluster_id");

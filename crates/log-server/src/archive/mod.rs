@@ -7,6 +7,7 @@ mod health;
 mod metadata_copy;
 mod mirror;
 mod object_directory;
+mod source;
 mod upload;
 mod verify;
 
@@ -37,6 +38,7 @@ pub(crate) async fn run_archive(handle: &LogHandle, config: &ArchiveConfig) {
         delays::record_delays(handle, config.upload_interval),
         verify::follow_saved_log(handle),
         metadata_copy::copy_metadata(handle),
+        source::follow_source(handle),
         health::refresh_failure(handle),
         run_retention(handle, config.retention),
         estimate_time_left(handle),

@@ -13,6 +13,7 @@ use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use tokio::time::sleep;
 
 use super::health::report_event;
+use super::source::report_source;
 use crate::LogHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -105,6 +106,7 @@ impl<'a> OwnedArchive<'a> {
                 result => result?,
             }
         }
+        report_source(handle, &owned.archive).await?;
         Ok(owned)
     }
 

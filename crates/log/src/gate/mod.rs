@@ -82,6 +82,8 @@ pub struct GateRecord {
     /// Why an archive has refused this log. Only [`ArchiveEvent::Verified`] clears it, whatever
     /// the configuration's addresses and archive become.
     pub refusal: Option<String>,
+    /// The last [`ArchiveEvent::UnpinnedSource`], so that it also applies while the archive is down.
+    pub unpinned_source: Option<String>,
     /// The addresses of the replicas.
     pub replicas: ReplicaTable,
 }
@@ -89,7 +91,8 @@ pub struct GateRecord {
 impl GateRecord {
     /// Returns the record of an empty directory.
     pub fn new(config: &ClusterConfig) -> Self {
-        Self { served_epoch: ANY_EPOCH, refusal: None, replicas: ReplicaTable::new(config) }
+        let replicas = ReplicaTable::new(config);
+        Self { served_epoch: ANY_EPOCH, refusal: None, unpinned_source: None, replicas }
     }
 }
 
@@ -104,6 +107,9 @@ pub enum ArchiveEvent {
     Verified(u64),
     /// The archive holds records or pages that this log does not continue.
     Conflict(String),
+    /// The URL of a restore's source, while its pages are neither copied nor pinned. No record is
+    /// taken meanwhile, since it could outlive its page. It must precede [`Self::Verified`].
+    UnpinnedSource(Option<String>),
     /// The current error of the requests to the archive, if any.
     Failure(Option<String>),
 }
@@ -177,6 +183,10 @@ impl Gate {
             ArchiveEvent::Conflict(cause) => {
                 self.is_record_changed |= self.record.refusal.as_ref() != Some(&cause);
                 (self.record.refusal, self.verified_epoch) = (Some(cause), None);
+            }
+            ArchiveEvent::UnpinnedSource(url) => {
+                self.is_record_changed |= self.record.unpinned_source != url;
+                self.record.unpinned_source = url;
             }
             ArchiveEvent::Failure(error) => self.archive_failure = error,
         }

@@ -38,6 +38,16 @@ impl Gate {
         Some(Problem::new("archive_unverified", impact, cause))
     }
 
+    /// Returns why a restore takes no append yet.
+    pub fn find_source_problem(&self) -> Option<Problem> {
+        let url = self.record.unpinned_source.as_ref()?;
+        let cause = format!(
+            "the restore takes no writes until its pages are copied, because the archive at {url} \
+             has no pin for it"
+        );
+        Some(Problem::new("restore_read_only", Impact::WritesStopped, cause))
+    }
+
     fn find_address_problem(&self) -> Option<Problem> {
         let (id, own_address, address) = (self.id, &self.address, self.find_other_address()?);
         let cause = format!(

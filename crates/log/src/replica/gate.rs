@@ -53,6 +53,9 @@ impl Replica {
                 "readers' leases on the log's previous history have not expired yet",
             ));
         }
+        if let Some(problem) = self.gate.find_source_problem().filter(|_| self.is_leader()) {
+            return Err(ServiceError::unavailable(problem.cause));
+        }
         self.check_serving()
     }
 

@@ -489,6 +489,7 @@ impl Replica {
         problems.extend(self.gate.find_problem(self.is_leader()));
         if let Some(service) = &self.service {
             problems.extend(service.list_problems(self.consensus.get_time()));
+            problems.extend(self.gate.find_source_problem());
             problems.extend(self.list_follower_problems());
             problems.extend(service.list_loss_problems(&self.consensus));
         }

@@ -40,7 +40,7 @@ enum Action {
         #[command(flatten)]
         output: OutputArguments,
     },
-    /// List the branches that depend on a cluster
+    /// List the branches and the incomplete restores that depend on a cluster
     #[command(after_help = "Example:\n  surgepage branch list --cluster cluster.toml")]
     List(CommonArguments),
     /// Copy a branch's pages, after which it loads them and no longer needs its parent
@@ -78,6 +78,7 @@ struct CommonArguments {
 struct BranchRow {
     id: Uuid,
     position: Position,
+    is_restore: bool,
     created: Option<String>,
     archive_url: Option<String>,
 }
@@ -90,6 +91,7 @@ impl From<BranchPin> for BranchRow {
         Self {
             id,
             position,
+            is_restore: details.as_ref().is_some_and(|details| details.is_restore),
             created,
             archive_url: details.map(|details| details.address.archive.url),
         }
@@ -106,7 +108,8 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             }
             let (id, position) = (cluster.config.cluster_id, cluster.config.start_position);
             Archive::open(&cluster.source_config).await?.create_branch(&cluster.config).await?;
-            let path = cluster.finish().await?;
+            cluster.finish().await?;
+            let path = cluster.config_path;
             output.print(&json!({"id": id, "position": position, "cluster": path}), |_| {
                 format!(
                     "created branch {id} at position {position}\nstart its nodes from {}",
@@ -165,9 +168,10 @@ fn format_branches(rows: &[BranchRow]) -> String {
     if rows.is_empty() {
         return "no branch depends on this cluster".to_owned();
     }
-    let format_row = |BranchRow { id, position, created, archive_url }: &BranchRow| {
+    let format_row = |BranchRow { id, position, is_restore, created, archive_url }: &BranchRow| {
         let [created, url] = [created, archive_url].map(|text| format_optional(text.as_ref()));
-        vec![id.to_string(), position.to_string(), created, url]
+        let kind = if *is_restore { "restore" } else { "branch" };
+        vec![id.to_string(), kind.to_owned(), position.to_string(), created, url]
     };
-    format_table(&["BRANCH", "POSITION", "CREATED", "ARCHIVE"], rows.iter().map(format_row))
+    format_table(&["ID", "KIND", "POSITION", "CREATED", "ARCHIVE"], rows.iter().map(format_row))
 }

@@ -1,25 +1,21 @@
 //! `surgepage restore`.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use serde::Serialize;
-use surgepage_archive::{TransferSummary, link_restore, restore_cluster};
-use surgepage_client::Client;
+use surgepage_archive::{TransferSummary, link_restore};
 
 use crate::arguments::OutputArguments;
-use crate::new_cluster::{NewCluster, NewClusterArguments};
+use crate::new_cluster::NewClusterArguments;
 use crate::transfer::{build_reconstruct_options, format_summary};
-
-/// A running source must keep the position for this long, or the pages are copied first.
-const MIN_REMAINING_RETENTION: Duration = Duration::from_hours(24);
-
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Create a new cluster from the pages of an archived position
 ///
-/// It only reads the source's archive, and returns once it has copied and verified every page. The
-/// new cluster's log continues from the position. Run the same command again to resume it.
+/// The new cluster's nodes can start within seconds, when the command says so. It exits once every
+/// page is copied and verified, and the source is no longer needed. Until then, a pin in the source's
+/// archive keeps the position; without one, the new cluster takes no writes. Run the same command
+/// again to resume it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     surgepage restore --cluster cluster.toml --position 8200000 --dir restored\n  \
@@ -27,9 +23,8 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Arguments {
     #[command(flatten)]
     new_cluster: NewClusterArguments,
-    /// Serve at once, while the page servers copy the pages. The cluster then takes writes before
-    /// anything has verified the source's objects, and needs those while `status` shows
-    /// restore_incomplete
+    /// Exit as soon as the nodes can start, and leave the copy to the page servers. Keep the source's
+    /// archive while `status` shows restore_incomplete
     #[arg(long)]
     no_wait: bool,
     /// Holds the log since the last snapshots during the copy [default: the target's directory]
@@ -44,49 +39,49 @@ struct Outcome {
     #[serde(flatten)]
     summary: TransferSummary,
     is_independent: bool,
+    accepts_writes: bool,
 }
 
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (cluster, start_time) = (arguments.new_cluster.prepare_cluster().await?, Instant::now());
-    let NewCluster { source_config, source, config, config_path, .. } = &cluster;
-    let (position, source_url) = (config.start_position, source.get_url().to_owned());
-    let mut is_independent = !arguments.no_wait || may_expire_soon(&cluster).await?;
-    if !is_independent {
-        let archive = link_restore(source, config).await?;
-        is_independent = archive.get_source().is_none() || !archive.can_serve_from_source();
-    }
-    let summary = if is_independent {
-        let directory =
-            arguments.scratch_directory.unwrap_or_else(|| config_path.with_file_name(""));
-        restore_cluster(source, config, build_reconstruct_options(source_config, &directory)?)
-            .await?
-    } else {
-        TransferSummary { position, page_count: 0, resumed_shard_count: 0 }
-    };
-    let config_path = cluster.finish().await?;
-    arguments.output.print(&Outcome { summary, is_independent }, |_| {
-        let path = config_path.display();
-        if is_independent {
-            let text = format_summary("restored", &summary, start_time);
-            return format!("{text}\nstart the new cluster's nodes from {path}");
+    let (start_time, mut cluster) =
+        (Instant::now(), arguments.new_cluster.prepare_cluster().await?);
+    let archive = link_restore(&cluster.source, &cluster.config).await?;
+    let (position, path) = (cluster.config.start_position, cluster.config_path.clone());
+    let start_text = format!("start the new cluster's nodes from {}", path.display());
+    let serves_from_source = archive.get_source().is_some() && archive.can_serve_from_source();
+    if serves_from_source {
+        if arguments.no_wait {
+            archive.check_unused().await?;
         }
-        format!(
-            "restored position {position}\nstart the new cluster's nodes from {path} within a day; \
-             they need the archive at {source_url} until `status` no longer shows restore_incomplete"
-        )
-    })
-}
-
-/// Returns whether the source's retention may delete the position before page servers have copied it.
-async fn may_expire_soon(cluster: &NewCluster) -> anyhow::Result<bool> {
-    let remaining_time =
-        cluster.source.find_remaining_retention(cluster.config.start_position).await?;
-    if remaining_time >= MIN_REMAINING_RETENTION {
-        return Ok(false);
+        let pin_result = archive.pin_source().await;
+        cluster.finish().await?;
+        let url = cluster.source.get_url();
+        let mut text = format!("position {position} is ready to serve: {start_text}");
+        if let Err(error) = &pin_result {
+            text += &format!(
+                "\nthey take no writes until the pages are copied, since the position cannot be \
+                 pinned: {error}"
+            );
+        }
+        if arguments.no_wait {
+            let summary = TransferSummary { position, page_count: 0, resumed_shard_count: 0 };
+            let outcome =
+                Outcome { summary, is_independent: false, accepts_writes: pin_result.is_ok() };
+            return arguments.output.print(&outcome, |_| {
+                format!("{text}\nkeep the archive at {url} while `status` shows restore_incomplete")
+            });
+        }
+        eprintln!("{text}\ncopying the pages from {url}");
     }
-    // Without its certificates, a source that runs cannot be told from one that is gone.
-    let Ok(client) = Client::new(&cluster.source_config) else { return Ok(true) };
-    let replicas = client.with_timeout(SOURCE_TIMEOUT).get_cluster_status().await.log_replicas;
-    Ok(replicas.iter().any(|replica| replica.status.is_some()))
+    let directory = arguments.scratch_directory.unwrap_or_else(|| path.with_file_name(""));
+    let options = build_reconstruct_options(&cluster.source_config, &directory)?;
+    let summary = archive.complete_restore(options).await?;
+    if !serves_from_source {
+        cluster.finish().await?;
+    }
+    arguments.output.print(&Outcome { summary, is_independent: true, accepts_writes: true }, |_| {
+        let text = format_summary("restored", &summary, start_time);
+        format!("{text}\nthe cluster is independent of its source; {start_text}")
+    })
 }

@@ -1,13 +1,16 @@
 //! Branches, and restores that serve before their pages are copied.
 
 use std::fs;
+use std::time::Duration;
 
 use surgepage_archive::Archive;
 use surgepage_client::{Client, ClusterConfig, FileId};
 use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::control::page_server::WorkerStatus;
 
-use super::{PAGE_SERVERS, shorten_intervals, start_with_history, wait_until_archived};
+use super::{
+    PAGE_SERVERS, shorten_intervals, start_with_history, wait_for_problem, wait_until_archived,
+};
 use crate::harness::{TestCluster, wait_until};
 use crate::page_history::PageHistory;
 
@@ -97,6 +100,92 @@ async fn restore_of_a_dead_source_serves_at_once_and_becomes_independent() {
     append_and_compare(&client, &mut history, 200_000).await;
 }
 
+/// Runs `restore --no-wait`, and starts the target while its page servers cannot read the source.
+/// Returns it with the function that makes the source readable again.
+fn start_restore_without_source(
+    source: &TestCluster,
+    history: &PageHistory,
+) -> (TestCluster, impl FnOnce() + use<>) {
+    let restored = create_target(source, history, &["restore", "--no-wait"]);
+    let path = source.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    restored.start_all().unwrap();
+    (restored, move || fs::rename(path.with_extension("unmounted"), path).unwrap())
+}
+
+#[tokio::test]
+async fn restore_without_a_pin_takes_no_write_before_its_pages_are_copied() {
+    let (source, mut history) = start_with_history(50_000).await;
+    source.kill_all();
+    // Every write to a directory archive goes through this directory.
+    let staging_path = source.directory.path().join("archive/staging");
+    fs::remove_dir_all(&staging_path).unwrap();
+    fs::write(staging_path, []).unwrap();
+    let (restored, mount_source) = start_restore_without_source(&source, &history);
+    let assert_append_is_refused = async || {
+        wait_for_problem(&restored.connect(), "restore_read_only").await;
+        let arguments = ["append", "--page", "1:0", "--text", "early", "--timeout", "2s"];
+        restored.run_command(&arguments).expect_error(1, "takes no writes");
+    };
+    assert_append_is_refused().await;
+
+    // A replica that has had a writer serves through an outage of its own archive.
+    restored.kill_all();
+    let archive_path = restored.directory.path().join("archive");
+    fs::rename(&archive_path, archive_path.with_extension("unmounted")).unwrap();
+    restored.start_all().unwrap();
+    assert_append_is_refused().await;
+
+    fs::rename(archive_path.with_extension("unmounted"), archive_path).unwrap();
+    mount_source();
+    append_and_compare(&restored.connect(), &mut history, 50_000).await;
+    assert!(Archive::open(restored.get_config()).await.unwrap().get_source().is_none());
+}
+
+#[tokio::test]
+async fn restore_with_a_pin_takes_writes_before_its_pages_are_copied() {
+    let (source, mut history) = start_with_history(50_000).await;
+    source.kill_all();
+    let (restored, mount_source) = start_restore_without_source(&source, &history);
+    let client = restored.connect();
+    history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
+    mount_source();
+    append_and_compare(&client, &mut history, 50_000).await;
+    wait_until("the pin is deleted", async || {
+        let pins = source.run_command(&["branch", "list", "--json"]).expect_json();
+        (pins == serde_json::json!([])).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restore_keeps_its_position_past_the_retention_of_a_running_source() {
+    let source = TestCluster::start_with(ClusterLayout::default(), |config| {
+        shorten_intervals(config);
+        config.archive.as_mut().unwrap().retention = Duration::from_secs(1);
+    })
+    .await;
+    let (source_client, mut source_history) = (source.connect(), PageHistory::new());
+    let writer = source_client.open_writer().await.unwrap();
+    source_history.append_records(&writer, 3 << 20).await;
+    let archive = Archive::open(source.get_config()).await.unwrap();
+    wait_until("the source grants pins", async || {
+        archive.get_lineage().await.unwrap().names_origins.then_some(())
+    })
+    .await;
+    let mut history = source_history.clone();
+    let restored = create_target(&source, &history, &["restore", "--no-wait"]);
+    let pins = source.run_command(&["branch", "list", "--json"]).expect_json();
+    assert_eq!(pins[0]["is_restore"], true, "{pins}");
+    source_history.append_records(&writer, 8 << 20).await;
+    wait_until("the position has expired", async || {
+        archive.check_archived(history.end).await.err()
+    })
+    .await;
+    restored.start_and_wait().await;
+    append_and_compare(&restored.connect(), &mut history, 50_000).await;
+}
+
 /// Waits until every page server answers, and `predicate` holds for each of its workers.
 async fn wait_for_workers(cluster: &TestCluster, predicate: fn(&WorkerStatus) -> bool) {
     let client = cluster.connect();
@@ -138,17 +227,14 @@ async fn branch_that_is_restarted_with_a_new_archive_url_gets_no_archive() {
 async fn restore_gets_a_new_archive_only_once_its_shards_are_loaded() {
     let (source, mut history) = start_with_history(50_000).await;
     source.kill_all();
-    let mut restored = create_target(&source, &history, &["restore", "--no-wait"]);
-    let source_path = source.directory.path().join("archive");
-    fs::rename(&source_path, source_path.with_extension("unmounted")).unwrap();
-    restored.start_all().unwrap();
+    let (mut restored, mount_source) = start_restore_without_source(&source, &history);
     wait_for_workers(&restored, |worker| worker.loading_shard_count > 0).await;
     let old_archive = restored.get_config().archive.clone();
     restart_with_new_archive_url(&mut restored).await;
     restored.run_command(&["archive", "create"]).expect_error(1, "complete copy of every shard");
 
     restored.kill_all();
-    fs::rename(source_path.with_extension("unmounted"), source_path).unwrap();
+    mount_source();
     restored.update_config(|config| config.archive = old_archive).unwrap();
     restored.start_all().unwrap();
     wait_for_workers(&restored, WorkerStatus::is_healthy).await;
@@ -179,4 +265,8 @@ async fn plain_restore_finds_damage_before_its_cluster_can_take_writes() {
         .run_command(&["restore", "--position", &position, "--target", path.to_str().unwrap()])
         .expect_error(1, "log/");
     assert!(Archive::open(&ClusterConfig::load(&path).unwrap()).await.is_err());
+    assert_eq!(
+        source.run_command(&["branch", "list", "--json"]).expect_json(),
+        serde_json::json!([])
+    );
 }
