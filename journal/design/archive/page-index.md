@@ -32,8 +32,21 @@ a partly loaded store cannot arise. The price is that a requested page is cached
 A pin keeps one snapshot and the log from there to its position. A new pin and a retention pass each write before they read the other's object. A pass that cannot write `ages` must still delete, or a full store
 would stay full, and at first a pin could lose the race with it. It now first deletes the marker `ages-current`, which a successful pass writes. Without the marker, only positions from the last recorded end of the log on are pinned.
 
-A restore must not write to its source, so it has no pin, and only the copy verifies the source's objects. Serving at once was the default at first, but a damaged pack then showed only after the cluster had
-taken writes. So it needs `--no-wait`, and even then copies first if the source runs and the position expires within a day. Refusing writes until the copy ends would allow that default again, but not for PostgreSQL's primary.
+### What a restore's writes may depend on
+
+The first design had no pin, because a restore was not to write to its source. With `--no-wait`, the source's retention could then delete the pages below acknowledged writes, and a rule of "a day of retention left" only made that rarer.
+
+| Option | Problem |
+|---|---|
+| No writes before the copy ends, always | A lost site would be without a primary for hours. |
+| Writes to the shards that are copied | PostgreSQL's WAL needs them all. |
+| **A branch's pin where one can be had, and otherwise no writes** | Chosen. A pin costs one object in the source. The log's gate stores the refusal with its served epoch, so a replica that restarts in an outage of the archive still refuses. |
+
+The archive is linked first, and the marker `source-pinned` comes last, so every crash leaves a restore that refuses writes. A source that is itself an unpinned restore grants no pin.
+Whoever completes the copy deletes the pin. If that fails, the source only loses space, and `branch list` shows why.
+
+Returning at once by default would let a script of 0.2.0 delete the source before anything is copied. So the nodes can start at once, but the exit still means independence; `--no-wait` only moves the exit.
+A pin in a bucket's replica does not reach the original's retention, so the runbook stops the replication of deletions.
 
 ## Measured
 

@@ -55,6 +55,6 @@ async fn version_1_archive_gets_no_pin_that_its_replicas_would_ignore() -> Resul
     let archive = open_copy(&directory.path().join("old")).await?;
     let target = ArchiveConfig::for_directory(&directory.path().join("branch"));
     let target = build_config(target, archive.find_log_end().await?);
-    assert_error(archive.create_branch(&target).await, "would ignore the branch's pin");
+    assert_error(archive.create_branch(&target).await, "would ignore the pin");
     Ok(())
 }

@@ -125,7 +125,8 @@ async fn restore_without_a_pin_takes_no_write_before_its_pages_are_copied() {
     let assert_append_is_refused = async || {
         wait_for_problem(&restored.connect(), "restore_read_only").await;
         let arguments = ["append", "--page", "1:0", "--text", "early", "--timeout", "2s"];
-        restored.run_command(&arguments).expect_error(1, "takes no writes");
+        restored.run_command(&arguments).expect_error(1, "no acknowledgement");
+        assert_eq!(restored.connect().get_saved_position().await.unwrap(), history.end);
     };
     assert_append_is_refused().await;
 
@@ -170,14 +171,14 @@ async fn restore_keeps_its_position_past_the_retention_of_a_running_source() {
     source_history.append_records(&writer, 3 << 20).await;
     let archive = Archive::open(source.get_config()).await.unwrap();
     wait_until("the source grants pins", async || {
-        archive.get_lineage().await.unwrap().names_origins.then_some(())
+        archive.read_lineage().await.unwrap().names_origins.then_some(())
     })
     .await;
     let mut history = source_history.clone();
     let restored = create_target(&source, &history, &["restore", "--no-wait"]);
     let pins = source.run_command(&["branch", "list", "--json"]).expect_json();
     assert_eq!(pins[0]["is_restore"], true, "{pins}");
-    source_history.append_records(&writer, 8 << 20).await;
+    source_history.append_records(&writer, 70 << 20).await;
     wait_until("the position has expired", async || {
         archive.check_archived(history.end).await.err()
     })
