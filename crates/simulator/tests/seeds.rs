@@ -53,6 +53,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "refusal: not yet received",
         "refusal: too old",
         "repaired page",
+        "version copied in place of redo",
         "store behind the trimmed log",
     ] {
         assert!(summary.counters.contains_key(name), "no seed reached {name:?}");

@@ -58,6 +58,7 @@ pub use config::{StoreConfig, StoreOwner};
 pub use error::{IngestError, InstallError, OpenError, ReadError};
 pub use policy::StorePolicy;
 pub use read::{ReadKind, ReadReply, ReadRequest, WaitCause};
+pub use replay::VersionRequest;
 pub use status::{StoreCounters, StorePositions, StoreUsage};
 pub use storage::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, IoBuffer, IoKind, IoPriority, IoRequest, IoTag,

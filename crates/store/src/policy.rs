@@ -30,6 +30,8 @@ pub struct StorePolicy {
     /// Whether the records of [`crate::Store::has_deferred_records`] get every second turn of
     /// oldest-first replay, so that a constant overload cannot starve them.
     pub prioritizes_deferred_records: bool,
+    /// Whether the replay of costly records first waits for [`crate::Store::poll_version_request`].
+    pub copies_versions: bool,
 }
 
 impl StorePolicy {
@@ -44,6 +46,7 @@ impl StorePolicy {
             allows_spilling: true,
             replays_neighbors: false,
             prioritizes_deferred_records: false,
+            copies_versions: false,
         }
     }
 }

@@ -31,6 +31,8 @@ pub struct StoreCounters {
     pub read_cost_nanos: u64,
     /// The page images that were written.
     pub images_written: u64,
+    /// Those of them that another copy has replayed.
+    pub versions_copied: u64,
     /// The page images that were read from disk.
     pub images_read: u64,
     /// The pages that oldest-first replay started on.

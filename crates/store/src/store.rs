@@ -20,7 +20,7 @@ use crate::memory::SLAB_BYTES;
 use crate::pages::Pages;
 use crate::read::{self, OpenRead, Reads};
 use crate::recovery::{open_manifest, recover_pages};
-use crate::replay::{self, Replay};
+use crate::replay::{self, Replay, VersionRequest};
 use crate::storage::{
     Committer, IoPurpose, LoadOwner, MAX_UNFINISHED_WRITE_BYTES, Manifest, Storage,
 };
@@ -305,6 +305,29 @@ impl Store {
         self.replay.run_oldest_step(&mut self.pages, max_position)
     }
 
+    /// Takes a page whose versions another copy should provide. See [`StorePolicy::copies_versions`].
+    /// It holds the applied position back until [`Self::finish_version_request`].
+    #[inline]
+    pub fn poll_version_request(&mut self) -> Option<VersionRequest> {
+        self.replay.version_requests.unsent.pop_front()
+    }
+
+    /// Installs the base of `interval`, which ends at `end`, if that replaces the replay of pending
+    /// records. Returns whether it did. Call it only while [`Self::can_ingest`].
+    pub fn install_requested_version(
+        &mut self,
+        request: &mut VersionRequest,
+        end: Position,
+        interval: PageInterval,
+    ) -> bool {
+        replay::install_requested_version(&mut self.pages, &self.ingest, request, (end, interval))
+    }
+
+    /// Continues the replay of the records that are still pending.
+    pub fn finish_version_request(&mut self, request: VersionRequest) {
+        self.replay.finish_version_request(&mut self.pages, request);
+    }
+
     /// Retries the replay that read errors or checksum mismatches have suspended. Its records stay
     /// pending meanwhile. Call it every 500 ms, since the calls also time the wait for a damage marker.
     pub fn resume_suspended_replay(&mut self) {
@@ -355,6 +378,11 @@ impl Store {
     /// against the state of recent changes, which always has a minimum share.
     pub fn compute_memory_usage(&self) -> f64 {
         self.maintenance.memory_limit.compute_usage(&self.pages)
+    }
+
+    /// Returns [`StoreConfig::memory_limit_bytes`].
+    pub fn get_memory_limit_bytes(&self) -> u64 {
+        self.maintenance.memory_limit.total_bytes
     }
 
     /// Returns the memory that remains for new pages.

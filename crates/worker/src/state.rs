@@ -27,6 +27,8 @@ pub(crate) struct SharedState {
     pub assignment: Assignment,
     pub log: LogState,
     pub readiness: Readiness,
+    /// Whether replay has lately taken versions from a peer, which is cheapest for long chains.
+    pub expects_peer_versions: bool,
     pub commits: CommitPacer,
     pub disk_space: DiskSpaceMonitor,
     pub outbox: Outbox,

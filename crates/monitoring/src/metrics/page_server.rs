@@ -57,6 +57,8 @@ const WORKER_METRICS: &[MetricDefinition<WorkerStatus>] = &[
         |worker| worker.pages_scrubbed as f64),
     ("surgepage_pages_repaired_total", "Damaged pages replaced.",
         |worker| worker.pages_repaired as f64),
+    ("surgepage_versions_copied_total", "Page versions taken from another copy to catch up.",
+        |worker| worker.versions_copied as f64),
     ("surgepage_disk_reads_total", "Disk read operations.",
         |worker| worker.disk_read_count as f64),
     ("surgepage_disk_writes_total", "Disk write operations.",

@@ -223,6 +223,9 @@ pub struct WorkerStatus {
     pub pages_scrubbed: u64,
     /// The damaged pages that it has replaced from another copy.
     pub pages_repaired: u64,
+    /// The page versions that it has taken from another copy in place of their redo.
+    #[serde(default)]
+    pub versions_copied: u64,
     /// Its page reads.
     pub reads: ReadStatistics,
     /// The pages that clients have recently asked for most often.

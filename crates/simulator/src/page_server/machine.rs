@@ -137,6 +137,7 @@ impl ServerMachine {
         let Some(status) = self.get_status() else { return };
         for (name, count) in [
             ("repaired page", status.pages_repaired),
+            ("version copied in place of redo", status.versions_copied),
             ("log from the standby source", status.standby_log_bytes),
         ] {
             if count > 0 {

@@ -2,6 +2,7 @@
 //! most one task.
 
 mod mismatch_timer;
+mod peer_versions;
 mod selection;
 mod task;
 
@@ -13,6 +14,9 @@ use hashbrown::HashMap;
 use surgepage_format::{PageId, Position};
 
 use self::mismatch_timer::MismatchTimer;
+pub use self::peer_versions::VersionRequest;
+use self::peer_versions::VersionRequests;
+pub(crate) use self::peer_versions::install_requested_version;
 use self::selection::list_pages_to_replay;
 pub(crate) use self::task::ReplayCause;
 use self::task::ReplayTask;
@@ -76,6 +80,7 @@ pub(crate) struct Replay {
     pub released_reads: VecDeque<OpenRead>,
     /// The page and the record count of recent steps of urgent tasks.
     pub urgent_history: Vec<(PageId, u64)>,
+    pub version_requests: VersionRequests,
 }
 
 impl Replay {
@@ -184,7 +189,7 @@ impl Replay {
 
     pub fn resume_suspended_tasks(&mut self, pages: &mut Pages) {
         self.mismatch_timer.handle_tick();
-        let tasks = self.tasks.iter().filter(|(_, task)| task.is_suspended);
+        let tasks = self.tasks.iter().filter(|(_, task)| task.is_suspended && !task.awaits_peer);
         for ordinal in BTreeSet::from_iter(tasks.map(|(ordinal, _)| *ordinal)) {
             self.start_version(pages, ordinal);
         }
@@ -342,6 +347,9 @@ impl Replay {
 
     /// Starts the task's next version, or ends the task.
     fn start_version(&mut self, pages: &mut Pages, ordinal: Ordinal) {
+        if pages.get_policy().copies_versions && self.try_request_versions(pages, ordinal) {
+            return;
+        }
         let task = self.tasks.get_mut(&ordinal).expect("the page has a task");
         self.attempt_count = self.attempt_count.wrapping_add(1);
         self.record_bytes -= task.state.get_record_bytes();

@@ -39,9 +39,13 @@ pub(super) struct ReplayTask {
     /// Identifies the loads of `state`.
     pub attempt: u32,
     failure_count: u8,
-    /// Whether a disk read keeps failing, or a repair is about to replace the page. Only
-    /// [`Self::start_version`] continues the task.
+    /// Whether a disk read keeps failing, a repair is about to replace the page, or `awaits_peer`.
+    /// Only [`Self::start_version`] continues the task.
     pub is_suspended: bool,
+    /// Whether it waits for a [`super::VersionRequest`].
+    pub awaits_peer: bool,
+    /// It makes no such request until the page has a version here.
+    pub requested_position: Position,
     /// That of the next version.
     lifetime: ImageLifetime,
     pub waiting_reads: Vec<OpenRead>,
@@ -58,6 +62,8 @@ impl ReplayTask {
             attempt: 0,
             failure_count: 0,
             is_suspended: false,
+            awaits_peer: false,
+            requested_position: Position(0),
             lifetime: ImageLifetime::Long,
             waiting_reads: Vec::new(),
         }
@@ -65,7 +71,7 @@ impl ReplayTask {
 
     /// Starts on the page's next version. Returns `false` if the task has nothing left to do.
     pub fn start_version(&mut self, pages: &mut Pages, ordinal: Ordinal, attempt: u32) -> bool {
-        self.is_suspended = false;
+        (self.is_suspended, self.awaits_peer) = (false, false);
         pages.apply_truncations(ordinal);
         let Some(page) = pages.catalog.table.get_pending_mut(ordinal) else { return false };
         if page.oldest_pending > self.end {

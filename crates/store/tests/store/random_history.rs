@@ -1,6 +1,7 @@
 //! Random interleavings of every store operation with crashes, checked against the model.
 
 mod partial_transfers;
+mod peer_versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

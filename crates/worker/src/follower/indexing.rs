@@ -102,7 +102,7 @@ impl Indexer {
 
     fn can_start_step(&mut self, state: &SharedState) -> bool {
         if self.catch_up_burst_bytes > MAX_CATCH_UP_BURST_BYTES
-            || self.catch_up_burst_cost > MAX_CATCH_UP_BURST_COST
+            || (self.catch_up_burst_cost > MAX_CATCH_UP_BURST_COST && !state.expects_peer_versions)
         {
             if state.store.has_urgent_work() {
                 return false;

@@ -37,7 +37,7 @@ use crate::replay::ReplayDriver;
 use crate::scrub::Scrubber;
 use crate::state::SharedState;
 use crate::store_io::StoreIo;
-use crate::transfer::{CorruptStore, PageRepairer, ShardLoader, StaleStore};
+use crate::transfer::{CorruptStore, PageRepairer, ShardLoader, StaleStore, VersionCopier};
 
 /// What does not change while a worker runs.
 pub struct WorkerSettings {
@@ -81,6 +81,7 @@ pub struct Worker<H> {
     replay: ReplayDriver,
     loader: ShardLoader,
     repairer: PageRepairer,
+    version_copier: VersionCopier,
     stale_store: Option<StaleStore>,
     corrupt_store: Option<CorruptStore>,
     capacity: CapacityMonitor,
@@ -114,6 +115,7 @@ impl<H: Host> Worker<H> {
             store,
             assignment,
             readiness: Readiness::CatchingUp,
+            expects_peer_versions: false,
             commits: CommitPacer::new(config.max_apply_lag.as_u64(), now),
             disk_space: DiskSpaceMonitor::new(settings.worker_count, now),
             outbox: Outbox::default(),
@@ -128,6 +130,7 @@ impl<H: Host> Worker<H> {
             scrubber: Scrubber::new(config.shard_count, &mut random, now),
             loader: ShardLoader::new(&mut state, random, now),
             repairer: PageRepairer::new(now),
+            version_copier: VersionCopier::default(),
             stale_store: None,
             corrupt_store: corrupt_store_path.map(|path| CorruptStore::new(path, now)),
             capacity: CapacityMonitor::new(now),

@@ -161,6 +161,7 @@ impl<H: Host> Worker<H> {
             reads: self.reads.get_counters().statistics,
             hot_read_pages: self.read_sampler.list_hot_pages(self.io.host.read_clock()),
             replay: self.replay.get_statistics(),
+            versions_copied: counters.versions_copied,
             pages_repaired: self.repairer.repaired_count,
             problems: self.list_problems(),
         }

@@ -43,7 +43,7 @@ impl<H: Host> Worker<H> {
             && self.io.host.get_background_backlog() < MAX_BACKGROUND_BACKLOG
     }
 
-    /// Steps the shard loader and the page repairer. Returns the end time, if they had work.
+    /// Steps every kind of transfer. Returns the end time, if they had work.
     pub(super) fn run_transfer_quantum(&mut self, start: Instant) -> Option<Instant> {
         let (can_install_pages, mut end) = (self.can_install_pages(), None);
         let (admission, saved) = (&self.capacity.admission, self.state.log.saved);
@@ -65,7 +65,8 @@ impl<H: Host> Worker<H> {
                 measure_load,
                 now,
             };
-            if !(self.loader.run_step(context) | self.repairer.run_step(context)) {
+            let has_worked = self.loader.run_step(context) | self.repairer.run_step(context);
+            if !(has_worked | self.version_copier.run_step(context)) {
                 break;
             }
             end = Some(self.io.host.read_clock());

@@ -110,6 +110,7 @@ impl<H: Host> Worker<H> {
             self.reporter.get_deadline(),
             self.loader.get_deadline(),
             self.repairer.get_deadline(),
+            self.version_copier.get_deadline(),
         ];
         deadlines.into_iter().flatten().fold(next_tick, Instant::min)
     }
@@ -166,6 +167,7 @@ impl<H: Host> Worker<H> {
             self.io.host.update_evictable_limit(state.store.get_usage().evictable_bytes, now);
         state.store.update_policy(|policy| policy.max_evictable_bytes = max_bytes);
         self.history_limiter.limit_history(state, &self.io.host, now);
+        self.version_copier.update_policy(state, now);
         self.replay.update_sample(state, &self.reads, &self.io);
         self.replay.update_plan(state, &mut self.reads, &mut self.io.host, now);
         state.commits.request_commit_if_due(&mut state.store, now);
