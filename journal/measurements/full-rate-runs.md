@@ -106,3 +106,30 @@ The first two gave four changes:
 
 Eleven workloads and variants ran at `--scale 0.02` in memory, with all processes on two busy CPUs: flatter and uniform writes, 4-8 KB records, scans,
 old positions, a moving hot set, page images, pulses and reads after writes. Every answer was right. Their latencies and pushback say nothing.
+
+## b4d03ad8 on idle machines
+
+All with TLS. No page was wrong and no record was lost. None holds.
+
+| CPU | Run | Steal | Saved | Pushback, s | Burst read p99, ms | Busy cores | Images a second | Other |
+|---|---|---|---|--:|--:|--:|--:|---|
+| Zen 5 | Full rate | 26.5%, void | 56% | | | | | **594,000 failed reads** |
+| Zen 5 | Full rate | 1.07%, void | All | 28.5 | 12.5 | 15.4 | 691,000 | 27 us for a read in the client, 3.2 log cores, 7.4 cores before the burst |
+| Zen 5 | Steady, 8 cores | 1.12%, void | 85% | | 11.5 | 7.5 | 58,000 | 7.9 s of pushback before the burst |
+| Zen 3 | Full rate | Under 0.5% | 79% | | 11.2 | | 522,000 | |
+| Zen 3 | The same, servers of 2da3bb09 | Under 0.5% | 74% | | 6.9 | | 445,000 | |
+| Intel | Full rate, with 10 s of `perf` | 7.2%, void | 87.5% | 59 | 13.1 | 14.8 | 593,000 | [Its table](where-the-time-goes.md) |
+
+We suspected slack, and alternated with a build without it on a Zen 3 VM. The burst is 30 s in the first four rows.
+
+| Run | Slack | Steal | Saved | Read p99, ms | Inside servers | Slow seconds | Busy cores | Images a second |
+|---|---|---|---|--:|--:|--:|--:|--:|
+| Full rate | With | 1.7%, void | 78% | 44 | 22 | 36 of 38 | 15.8 | 493,000 |
+| | Without | 0.7%, void | 80% | 16 | 8.4 | 36 | 15.6 | 466,000 |
+| `--scale 0.75` | With | 0.12% | All | 3.7 | 3.4 | 10 | 14.1 | 532,000 |
+| | Without | 0.12% | All | 4.9 | 3.3 | 10 | 13.7 | 463,000 |
+| Steady, 8 cores | With | 7.6%, void | **2.4%** | 27 | 19 | 44 of 55 | 7.3 | 34,000 |
+| | Without | 18%, void | **2.6%** | 21 | 11 | 55 | 7.5 | 13,000 |
+
+Slack costs 15% more images and 2.5% more busy time, and does not explain the tail. Before the steady runs' bursts, 191,118 and 2,301 reads failed.
+Reads alone fill eight Zen 3 cores, and the saturation guard then held the writers at 5 MB/s.
