@@ -2,9 +2,10 @@
 //!
 //! Every machine makes the same sequence of [`Peers::exchange`] calls. Machine 0 collects one
 //! message from each of the others and sends all of them back, so each call is also a barrier.
-//! Large values go around a ring instead, so that no link carries a message twice.
+//! Large values go directly from each machine to each other one.
 //! Messages hold seeds, positions and statistics, never page contents or credentials.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ use crate::error::{IoContext, Result};
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const EXCHANGE_OPERATION: &str = "exchange results with the other client machines";
 
 pub(crate) struct Peers {
     machine: Part,
@@ -54,7 +56,11 @@ impl Peers {
 
     /// Returns the `value` of every machine, in index order, on all machines at about the same time.
     pub async fn exchange<T: Serialize + DeserializeOwned>(&mut self, value: T) -> Result<Vec<T>> {
-        exchange_encoded(value, async |message| self.exchange_messages(message).await).await
+        let exchange = async {
+            let messages = self.exchange_messages(encode_value(&value)?).await?;
+            messages.iter().map(|message| decode_value(message)).collect::<io::Result<_>>()
+        };
+        exchange.await.name_operation(EXCHANGE_OPERATION)
     }
 
     /// Like [`Self::exchange`], for values of many megabytes.
@@ -62,33 +68,51 @@ impl Peers {
         &mut self,
         value: T,
     ) -> Result<Vec<T>> {
-        let Some(stream) = self.streams.first() else { return Ok(vec![value]) };
+        let mut values = self.exchange_parts(|_| &value).await?;
+        values.insert(self.machine.index as usize, value);
+        Ok(values)
+    }
+
+    /// Sends every other machine the result of `get_value` for its part. Returns what the others
+    /// sent to this machine, in index order.
+    pub async fn exchange_parts<S: Serialize, T: DeserializeOwned>(
+        &mut self,
+        get_value: impl Fn(Part) -> S,
+    ) -> Result<Vec<T>> {
+        let Some(stream) = self.streams.first() else { return Ok(Vec::new()) };
         let listen = async {
             let listener = TcpListener::bind((stream.local_addr()?.ip(), 0)).await?;
             io::Result::Ok((listener.local_addr()?, listener))
         };
         let (address, listener) = listen.await.name_operation("listen for another machine")?;
         let endpoints = self.exchange((address, Uuid::new_v4().as_u128())).await?;
-        let (index, count) = (self.machine.index as usize, endpoints.len());
-        let pass_around_ring = async |message| {
-            let (next_address, next_token) = endpoints[(index + 1) % count];
-            let mut next = TcpStream::connect(next_address).await?;
-            next.set_nodelay(true)?;
-            next.write_u128(next_token).await?;
-            let (mut previous, _) = listener.accept().await?;
-            if previous.read_u128().await? != endpoints[index].1 {
-                return Err(io::Error::other(format!("an unknown peer connected to {address}")));
+        let Part { index: own_index, count } = self.machine;
+        let send_values = async {
+            for index in (1..count).map(|step| (own_index + step) % count) {
+                let message = encode_value(&get_value(Part { index, count }))?;
+                let (peer_address, peer_token) = endpoints[index as usize];
+                let mut stream = TcpStream::connect(peer_address).await?;
+                stream.write_u128(peer_token).await?;
+                stream.write_u32(own_index).await?;
+                write_message(&mut stream, &message).await?;
             }
-            let mut messages = vec![Vec::new(); count];
-            messages[index] = message;
-            for step in 0..count - 1 {
-                let sending = write_message(&mut next, &messages[(index + count - step) % count]);
-                let ((), received) = tokio::try_join!(sending, read_message(&mut previous))?;
-                messages[(index + count - step - 1) % count] = received;
-            }
-            Ok(messages)
+            Ok(())
         };
-        exchange_encoded(value, pass_around_ring).await
+        let receive_values = async {
+            let mut values = BTreeMap::new();
+            while values.len() + 1 < count as usize {
+                let (mut stream, _) = listener.accept().await?;
+                if stream.read_u128().await? != endpoints[own_index as usize].1 {
+                    let reason = format!("an unknown peer connected to {address}");
+                    return Err(io::Error::other(reason));
+                }
+                let index = stream.read_u32().await?;
+                values.insert(index, decode_value(&read_message(&mut stream).await?)?);
+            }
+            Ok(values.into_values().collect())
+        };
+        let result = tokio::try_join!(send_values, receive_values);
+        result.map(|((), values)| values).name_operation(EXCHANGE_OPERATION)
     }
 
     async fn exchange_messages(&mut self, message: Vec<u8>) -> io::Result<Vec<Vec<u8>>> {
@@ -113,17 +137,12 @@ impl Peers {
     }
 }
 
-async fn exchange_encoded<T: Serialize + DeserializeOwned>(
-    value: T,
-    exchange_messages: impl AsyncFnOnce(Vec<u8>) -> io::Result<Vec<Vec<u8>>>,
-) -> Result<Vec<T>> {
-    let exchange = async {
-        let messages =
-            exchange_messages(postcard::to_stdvec(&value).map_err(io::Error::other)?).await?;
-        let values = messages.into_iter().map(|message| postcard::from_bytes(&message));
-        values.collect::<Result<_, _>>().map_err(io::Error::other)
-    };
-    exchange.await.name_operation("exchange results with the other client machines")
+fn encode_value(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(io::Error::other)
+}
+
+fn decode_value<T: DeserializeOwned>(message: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(message).map_err(io::Error::other)
 }
 
 async fn accept_machines(
@@ -132,7 +151,7 @@ async fn accept_machines(
     cluster_id: Uuid,
 ) -> io::Result<Vec<TcpStream>> {
     let listener = TcpListener::bind(address).await?;
-    let mut streams = std::collections::BTreeMap::new();
+    let mut streams = BTreeMap::new();
     while streams.len() + 1 < count as usize {
         let (mut stream, _) = listener.accept().await?;
         let read_greeting = async {
@@ -199,6 +218,10 @@ mod tests {
             let create_value = |index: u32| index.to_string().repeat(8 << 20);
             let values = peers.exchange_large(create_value(index)).await.unwrap();
             assert!(values.into_iter().eq((0..4).map(create_value)));
+            let pairs: Vec<(u32, u32)> =
+                peers.exchange_parts(|part| (index, part.index)).await.unwrap();
+            let senders = (0..4).filter(|sender| *sender != index);
+            assert_eq!(pairs, Vec::from_iter(senders.map(|sender| (sender, index))));
         });
         futures_util::future::join_all(machines).await;
     }

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use surgepage_checker::generator::{Generator, GeneratorConfig};
-use surgepage_checker::history::{Header, History, Part, Settings};
+use surgepage_checker::history::{Header, History, Part, Read, Settings};
 use surgepage_checker::{Verdict, check_history};
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
@@ -285,10 +285,12 @@ impl<'a> Run<'a> {
         Ok((results, monitor.into_observations()))
     }
 
-    /// Checks this machine's reads against every machine's appends. Returns the verdict of all.
+    /// Checks this machine's part of the pages against every machine's appends and reads. Returns
+    /// the verdict of all parts.
     async fn check_history(&self, peers: &mut Peers) -> Result<Verdict> {
         self.progress.print_line("Checking the history");
-        let own_index = self.options.get_machine().index;
+        let machine = self.options.get_machine();
+        let own_index = machine.index;
         let own_appends = fs::read(self.get_history_path("appends", own_index));
         let own_appends = own_appends.name_operation("read the history")?;
         let mut paths = vec![self.get_history_path("reads", own_index)];
@@ -298,24 +300,36 @@ impl<'a> Run<'a> {
                 fs::write(path, appends).name_operation("write another machine's history")?;
             }
         }
-        let (cpus, start) = (self.allowed_cpus.clone(), Instant::now());
+        let history_paths = paths.clone();
+        let load = move || History::load(&history_paths).map_err(io::Error::other);
+        let mut history = self.run_check_step(load).await?;
+        let select_reads = |part: Part| {
+            Vec::from_iter(history.reads.iter().filter(|read| part.contains_block(read.block)))
+        };
+        let other_reads: Vec<Vec<Read>> = peers.exchange_parts(select_reads).await?;
+        history.reads.retain(|read| machine.contains_block(read.block));
+        history.reads.extend(other_reads.into_iter().flatten());
         let capture = self.capture.clone();
-        let check = tokio::task::spawn_blocking(move || {
-            pin_thread(&cpus)?;
-            let history = History::load(&paths).map_err(io::Error::other)?;
-            let Some(capture) = capture else { return Ok(check_history(history, Part::WHOLE)) };
+        let check = move || {
+            let Some(capture) = capture else { return Ok(check_history(history, machine)) };
             // These files do not hold the WAL, so `surgepage check` could not use them.
             paths.iter().try_for_each(fs::remove_file)?;
             capture.check_history(history).map_err(io::Error::other)
-        });
+        };
+        let verdicts = peers.exchange(self.run_check_step(check).await?).await?;
+        Ok(verdicts.into_iter().fold(Verdict::default(), Verdict::merge))
+    }
+
+    /// Runs `step` on all allowed CPUs, and meanwhile shows its duration.
+    async fn run_check_step<T: Send + 'static>(
+        &self,
+        step: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (cpus, start) = (self.allowed_cpus.clone(), Instant::now());
+        let task = tokio::task::spawn_blocking(move || pin_thread(&cpus).and_then(|()| step()));
         let describe = || format!("{} s", start.elapsed().as_secs());
-        let result =
-            self.progress.show_during(check, describe).await.expect("the check does not panic");
-        let verdicts = peers.exchange(result.name_operation("check the history")?).await?;
-        // Every machine has checked the same appends.
-        let Verdict { appends_checked, records_checked, log_violations, .. } = verdicts[0];
-        let total = verdicts.into_iter().fold(Verdict::default(), Verdict::merge);
-        Ok(Verdict { appends_checked, records_checked, log_violations, ..total })
+        let result = self.progress.show_during(task, describe).await;
+        result.expect("the check does not panic").name_operation("check the history")
     }
 
     /// Removes the run's pages from an existing cluster.
