@@ -421,6 +421,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [The program's own pages took the memory that was reserved for the index](store/bug-program-pages-take-index-reserve.md)
 - [Steady truncations starved a drop of a range of files](store/bug-range-drop-starved.md)
 - [A read error during a drain lost a page's only intact copy](store/bug-read-error-in-drain-loses-intact-page.md)
+- [Late reads on one server after another slowed writers to a seventh](store/bug-read-guard-compounds-across-servers.md)
 - [Holes between record buffers took a page server past `memory_limit`](store/bug-record-buffer-holes-exceed-memory-limit.md)
 - [Page servers followed another log's shard map, and deleted pages](store/bug-record-new-epoch-erases-old-stores.md)
 - [Sorting the archived log took a page server past `memory_limit`](store/bug-record-shard-log-exceeds-memory-limit.md)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use surgepage_controller::replay::ReplaySettings;
 use surgepage_format::mix_bits;
 
-use crate::simulation::{Conditions, Popularity, Trace, run_simulation};
+use crate::simulation::{Conditions, Popularity, Trace, run_cluster_simulation, run_simulation};
 
 const NORMAL_RATE: f64 = 0.6e6;
 /// About 70% of what the model can replay.
@@ -288,6 +288,23 @@ fn disk_stalls_that_replay_does_not_cause_cost_writers_little() {
         .summarize(0..80, |window| window.saved_bytes_per_second)
     });
     assert!(with_stalls.mean > 0.93 * without_stalls.mean, "{with_stalls:?} {without_stalls:?}");
+}
+
+/// Each server in turn has late reads for a second, which its replay does not cause.
+#[test]
+fn disk_stalls_on_many_servers_do_not_compound() {
+    const SERVER_COUNT: u32 = 8;
+    let settings = ReplaySettings { max_apply_lag_bytes: 10_000_000, ..SETTINGS };
+    let [without_stalls, with_stalls] = [false, true].map(|has_stalls| {
+        let get_conditions = |seconds: f64, server| Conditions {
+            has_disk_stalls: has_stalls && seconds as u32 % SERVER_COUNT == server,
+            cost_factor: if server == 0 { 6.0 } else { 3.0 },
+            ..Conditions::with_rate(OVERLOAD_RATE / 4.0)
+        };
+        run_cluster_simulation("feedback", settings, 60, SERVER_COUNT, get_conditions)
+            .summarize(20..60, |window| window.saved_bytes_per_second)
+    });
+    assert!(with_stalls.mean > 0.9 * without_stalls.mean, "{with_stalls:?} {without_stalls:?}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Writers, a log leader and a worker, connected in simulated time.
+//! Writers, a log leader and workers, connected in simulated time.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,7 +8,7 @@ use surgepage_controller::pushback::{Admission, WriteLimiter};
 use surgepage_controller::replay::{COMMITS_PER_LAG_BOUND, ReplaySettings, UPDATE_INTERVAL};
 use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
-use surgepage_protocol::{WorkerId, WriterId};
+use surgepage_protocol::{ServerId, WorkerId, WriterId};
 
 use crate::worker::{READS_PER_TICK, Worker};
 
@@ -171,38 +171,63 @@ pub fn run_simulation(
     duration_seconds: u32,
     get_conditions: impl Fn(f64) -> Conditions,
 ) -> Trace {
-    let copies = ShardCopies { serving: vec![WorkerId::default()], ..ShardCopies::default() };
-    let map = ShardMap { shards: vec![copies], ..ShardMap::default() };
+    run_cluster_simulation(policy, settings, duration_seconds, 1, |seconds, _| {
+        get_conditions(seconds)
+    })
+}
+
+/// Like [`run_simulation`], with `server_count` workers that have one shard each. `get_conditions`
+/// also takes the server's id. The offered load and the worker's figures are those of server 0.
+pub fn run_cluster_simulation(
+    policy: &str,
+    settings: ReplaySettings,
+    duration_seconds: u32,
+    server_count: u32,
+    get_conditions: impl Fn(f64, u32) -> Conditions,
+) -> Trace {
+    let ids = (0..server_count).map(|server| WorkerId { server: ServerId(server), index: 0 });
+    let shards = ids.clone().map(|id| ShardCopies { serving: vec![id], ..ShardCopies::default() });
+    let map = ShardMap { shards: shards.collect(), ..ShardMap::default() };
     let bound = settings.max_apply_lag_bytes;
     let limiter = WriteLimiter::new(Duration::ZERO, Position(0)..Position(0), bound, &map);
     let mut leader = Leader { limiter, log_end: Position(0), next_arrival_in_batches: 0.0 };
-    let mut worker = Worker::new(policy, settings);
+    let mut workers = Vec::from_iter(ids.map(|id| Worker::new(id, policy, settings)));
     let (mut random, mut reports) = (Random(1), VecDeque::new());
     let mut windows = vec![Window::default(); duration_seconds as usize * 10];
     for now in (0..duration_seconds * 1000).map(|index| TICK * index) {
         let is_due = |interval: Duration| now.as_millis().is_multiple_of(interval.as_millis());
-        let conditions = get_conditions(now.as_secs_f64());
+        let get_conditions =
+            |worker: &Worker| get_conditions(now.as_secs_f64(), worker.id.server.0);
         let (start, pushback_time) = (leader.log_end, leader.limiter.get_pushback_time());
         if is_due(UPDATE_INTERVAL) {
             leader.limiter.handle_tick(now, leader.log_end);
-            worker.update_plan(now);
+            workers.iter_mut().for_each(|worker| worker.update_plan(now));
         }
-        let undurable_bytes = worker.sample.replayed.bytes_since(worker.sample.applied);
-        if is_due(CHECKPOINT_INTERVAL) || undurable_bytes > bound / COMMITS_PER_LAG_BOUND {
-            worker.sample.applied = worker.sample.replayed;
-        }
-        if is_due(REPORT_INTERVAL) && random.draw_fraction() >= conditions.report_loss_fraction {
-            reports.push_back((now + conditions.report_delay, worker.build_report()));
+        for worker in &mut workers {
+            let conditions = get_conditions(worker);
+            let undurable_bytes = worker.sample.replayed.bytes_since(worker.sample.applied);
+            if is_due(CHECKPOINT_INTERVAL) || undurable_bytes > bound / COMMITS_PER_LAG_BOUND {
+                worker.sample.applied = worker.sample.replayed;
+            }
+            if is_due(REPORT_INTERVAL) && random.draw_fraction() >= conditions.report_loss_fraction
+            {
+                reports.push_back((now + conditions.report_delay, worker.build_report()));
+            }
         }
         while let Some((_, report)) = reports.pop_front_if(|(time, _)| *time <= now) {
-            worker.handle_reply(&leader.limiter.handle_report(now, leader.log_end, &report));
+            let reply = leader.limiter.handle_report(now, leader.log_end, &report);
+            workers[report.worker.server.0 as usize].handle_reply(&reply);
         }
-        leader.run_tick(now, &conditions, &mut random);
-        let earlier = worker.sample;
-        worker.index_log(leader.log_end, &conditions, &mut random);
-        worker.run_tick(now, &conditions);
+        leader.run_tick(now, &get_conditions(&workers[0]), &mut random);
+        let (earlier, mut lag_bytes) = (workers[0].sample, 0);
+        for worker in &mut workers {
+            let conditions = get_conditions(worker);
+            worker.index_log(leader.log_end, &conditions, &mut random);
+            worker.run_tick(now, &conditions);
+            lag_bytes = lag_bytes.max(leader.log_end.bytes_since(worker.sample.applied));
+        }
 
-        let lag_bytes = leader.log_end.bytes_since(worker.sample.applied);
+        let worker = &workers[0];
         assert!(lag_bytes <= bound, "the lag is {lag_bytes} at {now:?}; the bound is {bound}");
         let window = &mut windows[(now.as_millis() / WINDOW.as_millis()) as usize];
         window.saved_bytes_per_second +=

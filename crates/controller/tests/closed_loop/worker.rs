@@ -8,6 +8,7 @@ use surgepage_controller::replay::{
     parse_policy,
 };
 use surgepage_format::Position;
+use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 
 use crate::simulation::{Conditions, Random, TICK};
@@ -25,6 +26,7 @@ const QUOTA_BUSY_FRACTION: f64 = 0.4;
 const READS_PER_LATE_READ: u64 = 35;
 
 pub struct Worker {
+    pub id: WorkerId,
     pub controller: ReplayController,
     pub sample: WorkerSample,
     /// The read work that has arrived and is not done.
@@ -44,8 +46,9 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn new(policy: &str, settings: ReplaySettings) -> Self {
+    pub fn new(id: WorkerId, policy: &str, settings: ReplaySettings) -> Self {
         Self {
+            id,
             controller: ReplayController::new(parse_policy(policy).unwrap(), settings),
             sample: WorkerSample::default(),
             read_backlog: Duration::ZERO,
@@ -176,7 +179,7 @@ impl Worker {
 
     pub fn build_report(&self) -> ReportProgress {
         let limits = self.controller.compute_limits(&self.sample);
-        ReportProgress { is_serving: true, limits, ..ReportProgress::default() }
+        ReportProgress { worker: self.id, is_serving: true, limits, ..ReportProgress::default() }
     }
 
     pub fn handle_reply(&mut self, reply: &ProgressReply) {

@@ -134,7 +134,8 @@ impl ReplayPolicy for FeedbackPolicy {
         let memory_page_rate =
             ingest_rate * backlog.get_mean_density() * shortage / (1.0 - shortage).max(1e-3);
         let page_rate = page_rate.max(memory_page_rate);
-        self.read_guard.add_sample(&delta, page_rate, are_writers_slowed);
+        let is_slowing_writers = are_writers_slowed && self.write_limiter.is_active();
+        self.read_guard.add_sample(&delta, page_rate, is_slowing_writers);
         let cost = self.cpu_seconds_per_page.get_ratio().unwrap_or(0.0);
         let inputs = HeadroomInputs {
             load: &self.load,

@@ -1,8 +1,11 @@
 //! Keeps replay below the rate at which its disk stalls reads.
 //!
 //! A device with a quota is fast up to it, and beyond it stops for milliseconds at a time. No queue
-//! depth avoids that, since one request in flight uses up the quota. So once writers are slowed
-//! anyway, replay gives up capacity until reads are fast again.
+//! depth avoids that, since one request in flight uses up the quota. So once this worker slows
+//! writers anyway, replay gives up capacity until reads are fast again.
+//!
+//! While another worker slows them, this one's replay rate is not its capacity. A limit below that
+//! rate would make it the slowest, and the next worker with late reads would do the same.
 
 use std::ops::Range;
 
@@ -69,7 +72,7 @@ struct PageRateLimit {
 
 impl ReadGuard {
     /// `pace` is the pages a second that the recent write rate needs.
-    pub fn add_sample(&mut self, delta: &SampleDelta, pace: f64, are_writers_slowed: bool) {
+    pub fn add_sample(&mut self, delta: &SampleDelta, pace: f64, is_slowing_writers: bool) {
         let seconds = delta.seconds.min(2.0 * UPDATE_INTERVAL.as_secs_f64());
         let age = seconds / FILTER_SECONDS;
         self.disk_busy_fraction.add_sample(delta.disk_busy_seconds, delta.seconds, age);
@@ -85,7 +88,7 @@ impl ReadGuard {
         let late_fraction = self.get_late_fraction();
         let Some(limit) = &mut self.limit else {
             let page_rate = self.page_rate.get_ratio().unwrap_or(0.0);
-            let is_needed = are_writers_slowed
+            let is_needed = is_slowing_writers
                 && late_fraction > STARTING_LATE_FRACTION
                 && weight >= 1.0
                 && page_rate > MIN_PACE_FRACTION * pace

@@ -85,6 +85,11 @@ impl WriteRateLimiter {
         self.debt.update_limit(delta.received_bytes, delta.seconds, rate, sample.received)
     }
 
+    /// Returns whether writers are ahead of the rate that this worker admits.
+    pub fn is_active(&self) -> bool {
+        !self.debt.is_zero()
+    }
+
     /// Divides the capacity in images by the images that a log byte needs. Long chains and eviction
     /// count on both sides, because slower writers leave their share to oldest-first replay.
     fn compute_admitted_rate(&self, density: f64, max_factor: f64) -> Option<f64> {
