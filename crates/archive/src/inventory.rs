@@ -121,6 +121,18 @@ impl Archive {
         &self,
         time: SystemTime,
     ) -> Result<Option<Position>, ArchiveError> {
+        let position = self.find_position_before(time).await?;
+        if let Some(position) = position {
+            self.check_upload_delays(position).await?;
+        }
+        Ok(position)
+    }
+
+    /// Like [`Self::find_position_at`], but after a late upload the position is much earlier.
+    pub async fn find_position_before(
+        &self,
+        time: SystemTime,
+    ) -> Result<Option<Position>, ArchiveError> {
         // In a copy of the archive, only stamped segments keep their times. They follow the others.
         let mut position = self.search_segment_times(time, true).await?;
         if position.is_none() {
@@ -137,9 +149,6 @@ impl Archive {
             };
             let is_recorded = start_time.is_some_and(|start_time| start_time <= time);
             position = is_recorded.then_some(log_start);
-        }
-        if let Some(position) = position {
-            self.check_upload_delays(position).await?;
         }
         Ok(position)
     }

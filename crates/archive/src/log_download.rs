@@ -15,6 +15,19 @@ const MAX_BUFFERED_SEGMENT_BYTES: u64 = 8 * SEGMENT_BYTES;
 /// With over one in this many shards, whole segments are cheaper than ranged reads.
 const MIN_SHARD_LOG_SELECTIVITY: usize = 3;
 
+impl Archive {
+    /// Like [`Self::read_batches`], at least up to the archived `range.end`, with parallel requests.
+    pub async fn read_batch_range(&self, range: SegmentRange) -> Result<Vec<Batch>, ArchiveError> {
+        let mut batches = Vec::new();
+        let push_batch = |batch: &Batch| {
+            batches.push(batch.clone());
+            Ok(())
+        };
+        visit_batches(self, range, range.end.bytes_since(range.start), push_batch).await?;
+        Ok(batches)
+    }
+}
+
 /// Adds the records of `shards` in `range` to `spill`, from the by-shard copy where there is one.
 pub async fn download_log(
     archive: &Archive,

@@ -14,6 +14,7 @@ mod restore;
 mod shipper;
 mod snapshot;
 mod symbolic_links;
+mod transaction_history;
 mod wal_directory;
 mod xlog_record;
 
@@ -27,3 +28,4 @@ pub use replication::{
     ConnectionParameters, StreamOptions, end_stream, is_server_stopped, stream_wal,
 };
 pub use restore::RestoredDatabase;
+pub use transaction_history::{Commit, TransactionHistory};

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use surgepage_archive::{ArchiveError, Batch};
+use surgepage_archive::{ArchiveError, Batch, SegmentRange};
 use surgepage_client::{Client, ClientError, ServiceError, Subscription};
 use surgepage_format::Position;
 use surgepage_postgres::large_record::{decode_part, find_incomplete_record};
@@ -14,6 +14,8 @@ use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 use crate::error::{ComputeError, Result, refuse};
 use crate::snapshot::{MetadataStore, is_damage};
 
+const MAX_READ_AHEAD_BYTES: u64 = 128 << 20;
+
 pub struct LogReader {
     client: Option<Client>,
     store: MetadataStore,
@@ -22,6 +24,8 @@ pub struct LogReader {
     subscription: Option<Subscription>,
     uses_peers: bool,
     archived_batches: VecDeque<Batch>,
+    /// See [`Self::with_read_ahead`].
+    read_ahead: SegmentRange,
     /// The rest of the batch inside which the last range ended.
     unread_wal: Bytes,
 }
@@ -39,6 +43,7 @@ impl LogReader {
             subscription,
             uses_peers,
             archived_batches,
+            read_ahead: SegmentRange { start: position, end: position },
             unread_wal,
         }
     }
@@ -46,6 +51,12 @@ impl LogReader {
     /// Shares the log with the other read nodes. See [`Subscription::through_peers`].
     pub fn through_peers(self) -> Self {
         Self { uses_peers: true, ..self }
+    }
+
+    /// Downloads the archived log up to `end` in parallel, as much at once as it has read before.
+    pub fn with_read_ahead(mut self, end: Position) -> Self {
+        self.read_ahead.end = end;
+        self
     }
 
     /// Returns the next whole records, or part of a large one, that end by `target`, with their
@@ -134,8 +145,14 @@ impl LogReader {
     }
 
     async fn load_archived_batches(&mut self) -> Result<()> {
-        let result = if self.position < self.store.log_start {
-            self.store.load_initial_wal(self.position).await.map(|batch| vec![batch])
+        let start = self.position;
+        let byte_count = start.bytes_since(self.read_ahead.start).min(MAX_READ_AHEAD_BYTES);
+        let end = self.read_ahead.end.min(start + byte_count);
+        let result = if start < self.store.log_start {
+            self.store.load_initial_wal(start).await.map(|batch| vec![batch])
+        } else if start < end {
+            let archive = self.store.get_archive().await?;
+            archive.read_batch_range(SegmentRange { start, end }).await.map_err(ComputeError::from)
         } else {
             self.store
                 .get_archive()

@@ -1,16 +1,19 @@
 //! The options that name a position, directly or by a time.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 use surgepage_archive::Archive;
 use surgepage_client::{Client, ClusterConfig, Position};
-use surgepage_postgres_compute::RestoredDatabase;
+use surgepage_postgres_compute::{RestoredDatabase, TransactionHistory};
 
-/// `--position` and `--at`.
+/// How far the clock of the machine that a time comes from may be ahead.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(5);
+
+/// `--position`, `--at` and `--before-xid`.
 #[derive(clap::Args)]
 #[group(id = "position_or_time", multiple = false)]
 pub struct PositionArguments {
@@ -20,16 +23,42 @@ pub struct PositionArguments {
     /// A time with its UTC offset, such as '2027-01-31 22:15:00+01', instead of a position
     #[arg(long = "at", value_name = "TIME", value_parser = parse_time)]
     time: Option<SystemTime>,
+    /// With PostgreSQL, the position just before this transaction's commit
+    #[arg(long, value_name = "XID")]
+    before_xid: Option<u64>,
 }
 
 impl PositionArguments {
     /// Returns the position that the options name, if they do.
     pub async fn find_position(&self, config: &ClusterConfig) -> anyhow::Result<Option<Position>> {
-        match self.time {
-            Some(time) => find_position_at(config, time).await.map(Some),
-            None => Ok(self.position),
-        }
+        Ok(resolve_position(config, self.time, self.before_xid).await?.or(self.position))
     }
+}
+
+/// Returns the position of `--at` or `--before-xid`, if one is given.
+pub async fn resolve_position(
+    config: &ClusterConfig,
+    time: Option<SystemTime>,
+    before_xid: Option<u64>,
+) -> anyhow::Result<Option<Position>> {
+    if let Some(time) = time
+        && let Ok(remaining_time) = time.duration_since(SystemTime::now())
+    {
+        let time = Timestamp::try_from(time)?;
+        ensure!(remaining_time <= MAX_CLOCK_DIFFERENCE, "the time {time} is in the future");
+        tokio::time::sleep(remaining_time).await;
+    }
+    Ok(Some(match (time, before_xid) {
+        // The WAL has no epoch, which `pg_current_xact_id` includes.
+        (_, Some(xid)) => {
+            TransactionHistory::open(config).await?.find_position_before_xid(xid as u32).await?
+        }
+        (Some(time), _) if config.record_format == "postgres" => {
+            TransactionHistory::open(config).await?.find_position_at(time).await?
+        }
+        (Some(time), _) => find_position_at(config, time).await?,
+        (None, None) => return Ok(None),
+    }))
 }
 
 /// Parses a time with a UTC offset, as in RFC 3339 or as psql prints it.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surgepage_client::{Client, ClientError, LeaseId, ServiceError};
-use surgepage_format::Position;
+use surgepage_format::{PageId, Position};
 use surgepage_postgres::Lsn;
 use surgepage_protocol::control::holders::{Holder, MAX_DESCRIPTION_BYTES, WithHolder};
 use surgepage_protocol::control::log::{AcquireLease, GetMinimumLeaseTag};
@@ -25,13 +25,24 @@ pub struct ReaderLease {
 }
 
 impl ReaderLease {
-    pub async fn acquire(client: &Client, position: Position) -> Result<Self> {
+    /// Returns `None` for a node that `is_fixed` at a position that only the archive has.
+    pub async fn acquire(
+        client: &Client,
+        position: Position,
+        is_fixed: bool,
+    ) -> Result<Option<Self>> {
         let mut lease = Self { id: None, position };
-        match lease.send_renewal(client, None).await {
+        let result = match lease.send_renewal(client, None).await {
+            Err(ClientError::Service(ServiceError::TooOld { .. })) if is_fixed => {
+                client.get_page(PageId::default(), position).await.map(|_| None)
+            }
+            result => result.map(|()| Some(lease)),
+        };
+        match result {
             Err(ClientError::Service(ServiceError::TooOld { oldest_readable, .. })) => {
                 refuse!("LSN {} is too old: the oldest is {}", Lsn(position), Lsn(oldest_readable))
             }
-            result => Ok(result.map(|()| lease)?),
+            result => Ok(result?),
         }
     }
 

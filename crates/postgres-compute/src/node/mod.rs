@@ -348,8 +348,10 @@ impl ComputeNode {
         let has_shutdown_files = ControlFile::read(&context.data_directory)?.is_shut_down();
         let feedback = watch::Sender::new(Feedback { flushed: target, replayed: target, xmin: 0 });
         if options.role != Role::Primary {
-            let lease = ReaderLease::acquire(&context.client, target).await?;
-            tasks.spawn(lease.keep_renewed(context.clone(), feedback.subscribe()));
+            let is_fixed = options.role != Role::ReadNode;
+            if let Some(lease) = ReaderLease::acquire(&context.client, target, is_fixed).await? {
+                tasks.spawn(lease.keep_renewed(context.clone(), feedback.subscribe()));
+            }
         }
         let start_position = download.download_wal(target, target).await?;
         if options.role == Role::Primary {

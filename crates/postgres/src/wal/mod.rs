@@ -5,6 +5,7 @@ mod reader;
 mod record;
 mod record_type;
 mod timeline;
+mod transaction_end;
 
 use std::fmt;
 use std::str::FromStr;
@@ -19,6 +20,7 @@ pub(crate) use record_type::{manager, transaction};
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 pub use timeline::replace_timeline;
+pub use transaction_end::TransactionEnd;
 
 use crate::bytes::Fields;
 pub use crate::bytes::InvalidField;

@@ -89,6 +89,8 @@ pub struct RecordType {
 impl RecordType {
     /// The last record of a server that has stopped cleanly. It also ends crash recovery.
     pub const SHUTDOWN_CHECKPOINT: Self = Self { manager: manager::XLOG, opcode: 0 };
+    /// The record that ends any other checkpoint.
+    pub(crate) const ONLINE_CHECKPOINT: Self = Self { manager: manager::XLOG, opcode: 1 };
     /// The record that creates a fork of a relation.
     pub const CREATE_FORK: Self = Self { manager: manager::STORAGE, opcode: 1 };
     /// The record that ends a WAL segment early.
@@ -142,13 +144,10 @@ impl RecordType {
     /// See [`super::WalCutter::get_last_identifying_record`].
     #[inline]
     pub(crate) fn is_identifying(self) -> bool {
-        const SHUTDOWN_CHECKPOINT: u8 = 0;
-        const ONLINE_CHECKPOINT: u8 = 1;
-        self == Self::BACKUP_END
+        matches!(self, Self::BACKUP_END | Self::SHUTDOWN_CHECKPOINT | Self::ONLINE_CHECKPOINT)
             || matches!(
                 (self.manager, self.opcode),
                 (manager::TRANSACTION, transaction::COMMIT..=transaction::ABORT_PREPARED)
-                    | (manager::XLOG, SHUTDOWN_CHECKPOINT | ONLINE_CHECKPOINT)
             )
     }
 

@@ -21,7 +21,7 @@ enum RoleChoice {
 #[derive(clap::Args)]
 pub struct MemberArguments {
     /// Let the cluster decide whether this node is the primary
-    #[arg(long, conflicts_with_all = ["read_node", "lsn"])]
+    #[arg(long, conflicts_with_all = ["read_node", "fixed_position"])]
     role: Option<RoleChoice>,
     /// With --role auto, the primary's silence after which it is replaced
     #[arg(long, value_name = "DURATION", default_value = "3s", requires = "role")]

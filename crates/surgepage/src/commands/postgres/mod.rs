@@ -1,5 +1,6 @@
 //! `surgepage postgres`.
 
+mod commits;
 pub mod demo;
 mod end_stream;
 mod endpoint;
@@ -32,6 +33,7 @@ enum Action {
     EndStream(end_stream::Arguments),
     Start(start::Arguments),
     Promote(promote::Arguments),
+    Commits(commits::Arguments),
     Nodes(nodes::Arguments),
     Switchover(switchover::Arguments),
 }
@@ -42,6 +44,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Action::Stream(arguments) => stream::run(arguments),
         Action::EndStream(arguments) => end_stream::run(arguments),
         Action::Start(arguments) => start::run(arguments),
+        Action::Commits(arguments) => commits::run(arguments),
         Action::Promote(arguments) => promote::run(arguments),
         Action::Nodes(arguments) => nodes::run(arguments),
         Action::Switchover(arguments) => switchover::run(arguments),

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::time::SystemTime;
 
 use bytesize::ByteSize;
 use serde_json::json;
@@ -14,6 +15,7 @@ use tokio::sync::{Notify, watch};
 
 use super::member::MemberArguments;
 use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::position_arguments::{parse_time, resolve_position};
 
 /// Run PostgreSQL on the cluster, from an empty directory
 ///
@@ -39,8 +41,15 @@ pub struct Arguments {
     #[arg(long)]
     read_node: bool,
     /// Run a read-only node that stays at this LSN
-    #[arg(long, conflicts_with = "read_node")]
+    #[arg(long, conflicts_with = "read_node", group = "fixed_position")]
     lsn: Option<Lsn>,
+    /// The same, where recovery to this recovery_target_time stops. It needs a UTC offset
+    #[arg(long = "at", value_name = "TIME", value_parser = parse_time)]
+    #[arg(conflicts_with = "read_node", group = "fixed_position")]
+    time: Option<SystemTime>,
+    /// The same, just before this transaction's commit
+    #[arg(long, value_name = "XID", conflicts_with = "read_node", group = "fixed_position")]
+    before_xid: Option<u64>,
     /// PostgreSQL's listen_addresses; '' leaves only the socket in the directory
     #[arg(long, value_name = "ADDRESSES", default_value = "127.0.0.1")]
     listen: String,
@@ -76,6 +85,8 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         member: member_arguments,
         read_node,
         lsn,
+        time,
+        before_xid,
         listen,
         port,
         settings,
@@ -84,8 +95,10 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         accept_outdated_metadata,
         output,
     } = arguments;
-    let role = match (lsn, read_node) {
-        (Some(Lsn(position)), _) => Role::FixedPosition(position),
+    let config = cluster.load_config()?;
+    let position = resolve_position(&config, time, before_xid).await?.or(lsn.map(|lsn| lsn.0));
+    let role = match (position, read_node) {
+        (Some(position), _) => Role::FixedPosition(position),
         (None, true) => Role::ReadNode,
         (None, false) => Role::Primary,
     };
@@ -103,7 +116,7 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         config_path: Some(cluster.path.clone()),
         accepts_outdated_metadata: accept_outdated_metadata,
     };
-    let (config, installation) = (cluster.load_config()?, Installation::find()?);
+    let installation = Installation::find()?;
     let mut wait_for_signal = super::catch_stop_signals()?;
     let print_readiness = |node: &ComputeNode, role: Role| {
         let role = match role {

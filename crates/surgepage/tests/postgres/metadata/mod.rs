@@ -22,6 +22,7 @@ mod slot_files;
 mod slru_segments;
 mod snapshots;
 mod start_and_promotion;
+mod time_travel;
 
 use std::fs;
 use std::io::Write;
