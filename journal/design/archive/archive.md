@@ -104,3 +104,14 @@ target/release/examples/measure_operations recovery out --at 23s -- \
 
 With 4,000 workers and 65,536 shards, a rebuild reads 1.32 times its share of the sorted log
 (`cargo run --release --example rebuild_reads -- /dev/shm 65536 4000 2`).
+
+## Rules that operators do not need
+
+- Retention deletes only this archive's own objects, and nothing in a pass that cannot read what it keeps. A damaged manifest stops no later snapshot, and expires like any other; restores and rebuilds use an older verified snapshot instead.
+- A snapshot whose manifest lacks `is_verified` is from 0.1.x, and may lack pages. The page servers take it again. While the archive has all the log since a verified snapshot, an import or the empty start, restores and rebuilds use that, and retention keeps it.
+- Each segment and manifest names the leader that wrote its last position. After a forced recovery, every reader ignores those of lost records. Objects of 0.2.0 or older name none, and count up to the archived log's end at that recovery.
+- Under `no_archive`, a server replays an untrimmed log only with `is_imported = false`, or if the log has recorded that it began empty.
+- After `archive create`, the replicas upload the log that most of them hold. While a page server is down or behind that, they start at the oldest log of any replica. The new archive ignores a late snapshot of the lost one.
+  A server that rebuilds from it cannot answer before its range, even for a lease.
+- The scrub runs outside bursts, and pauses for up to a day between passes. `archive range` finds gaps in the log, and reads only the segment of its oldest position.
+- The first eight page servers build the index. It also trails under `override pause-snapshots`, or without 64 MiB of spare memory.
