@@ -18,7 +18,7 @@ pub enum ArchiveError {
     #[error("{0}")]
     Invalid(String),
     /// A request to the object store failed.
-    #[error("the archive request failed: {0}")]
+    #[error("the archive request failed: {}", describe_causes(.0))]
     Store(object_store::Error),
     /// A request made no progress.
     #[error("the archive did not answer a request within {0:?}")]
@@ -99,6 +99,14 @@ pub enum ArchiveError {
     /// The position precedes the cluster's start, or retention has deleted it.
     #[error("position {requested} is older than the archive retains")]
     Expired { requested: Position },
+}
+
+/// The HTTP library's messages omit their causes, such as a missing CA certificate.
+fn describe_causes(error: &dyn std::error::Error) -> String {
+    let causes = std::iter::successors(error.source(), |cause| cause.source());
+    causes.map(ToString::to_string).fold(error.to_string(), |text, cause| {
+        if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+    })
 }
 
 impl From<object_store::Error> for ArchiveError {

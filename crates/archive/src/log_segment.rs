@@ -15,7 +15,7 @@ use surgepage_format::Position;
 use surgepage_protocol::message::MAX_BATCH_BYTES;
 
 use crate::archive::parse_name_fields;
-use crate::backend::{MAX_SMALL_REQUESTS_IN_FLIGHT, MAX_WRITES_IN_FLIGHT};
+use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
 use crate::log_download::check_overlap;
 use crate::paths::LOG_DIRECTORY;
 use crate::segment_name::{DIRECTORY_SHIFT, build_directory_path};
@@ -25,7 +25,10 @@ use crate::{Archive, ArchiveError, SegmentRange, StoredSegment};
 pub const SEGMENT_BYTES: u64 = 8 << 20;
 
 const MAX_SEGMENT_BYTES: u64 = SEGMENT_BYTES + MAX_BATCH_BYTES as u64;
-const MAX_UPLOAD_SPAN_BYTES: u64 = MAX_WRITES_IN_FLIGHT as u64 * MAX_SEGMENT_BYTES;
+pub(crate) const MAX_UPLOAD_SPAN_BYTES: u64 = 20 * MAX_SEGMENT_BYTES;
+
+/// The span that release 0.2.0 assumes. It lists only the segments without a stamp.
+pub(crate) const MAX_UNSTAMPED_UPLOAD_SPAN_BYTES: u64 = 12 * MAX_SEGMENT_BYTES;
 
 pub(crate) const LOG_START_PATH: &str = "log-start";
 

@@ -4,13 +4,16 @@
 //! in the segment's name hides it from every reader.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::BufMut;
 use object_store::PutMode;
 use surgepage_format::Position;
 use surgepage_protocol::message::MAX_BATCH_BYTES;
+use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+use crate::log_segment::{MAX_UNSTAMPED_UPLOAD_SPAN_BYTES, MAX_UPLOAD_SPAN_BYTES};
 use crate::{Archive, ArchiveError, SEGMENT_BYTES, SegmentRange, SegmentStamp, envelope};
 
 /// Collects consecutive saved batches into a segment.
@@ -54,12 +57,14 @@ pub struct LogUploader {
     archived: Position,
     /// The end of each segment in flight, in log order.
     uploads: VecDeque<(Position, JoinHandle<Result<(), ArchiveError>>)>,
+    write_permits: Arc<Semaphore>,
 }
 
 impl LogUploader {
     /// Creates an uploader that continues from `archived`, a result of [`Archive::find_log_end`].
     pub fn new(archive: Archive, archived: Position) -> Self {
-        Self { archive, archived, uploads: VecDeque::new() }
+        let write_permits = Arc::new(Semaphore::new(archive.backend.get_max_writes_in_flight()));
+        Self { archive, archived, uploads: VecDeque::new(), write_permits }
     }
 
     /// Returns the position up to which every upload has finished.
@@ -72,19 +77,31 @@ impl LogUploader {
         SegmentBuilder::new(self.get_submitted_end())
     }
 
-    /// Starts the upload of `segment`, after waiting for earlier uploads if too many are in flight.
+    /// Starts the upload of `segment`, once a connection is free and the oldest upload in flight is
+    /// not too far behind. A slow upload therefore delays no other.
     pub async fn submit_segment(&mut self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
         let (range, archive) = (segment.range, self.archive.clone());
         assert!(range.start == self.get_submitted_end() && range.end > range.start);
-        self.wait_for_uploads(self.archive.backend.get_max_writes_in_flight() - 1).await?;
-        let upload = async move { archive.write_segment(segment, PutMode::Create).await };
+        let max_span_bytes = match segment.stamp {
+            Some(_) => MAX_UPLOAD_SPAN_BYTES,
+            None => MAX_UNSTAMPED_UPLOAD_SPAN_BYTES,
+        };
+        self.wait_for_uploads(Position(range.end.0.saturating_sub(max_span_bytes))).await?;
+        let Ok(permit) = self.write_permits.clone().acquire_owned().await else {
+            let result = self.wait_for_uploads(Position::MAX).await;
+            return Err(result.expect_err("only a failed upload closes the semaphore"));
+        };
+        let upload = async move {
+            let result = archive.write_segment(segment, PutMode::Create).await;
+            result.inspect_err(|_| permit.semaphore().close())
+        };
         self.uploads.push_back((range.end, tokio::spawn(upload)));
-        Ok(())
+        self.wait_for_uploads(self.archived).await
     }
 
     /// Waits for every upload, and returns the end of the archived log.
     pub async fn finish(mut self) -> Result<Position, ArchiveError> {
-        self.wait_for_uploads(0).await?;
+        self.wait_for_uploads(Position::MAX).await?;
         Ok(self.archived)
     }
 
@@ -92,9 +109,10 @@ impl LogUploader {
         self.uploads.back().map_or(self.archived, |(end, _)| *end)
     }
 
-    async fn wait_for_uploads(&mut self, max_remaining_count: usize) -> Result<(), ArchiveError> {
-        while self.uploads.len() > max_remaining_count
-            && let Some((end, upload)) = self.uploads.pop_front()
+    /// Advances `archived` over the finished uploads, and waits until it has reached `min_end`.
+    async fn wait_for_uploads(&mut self, min_end: Position) -> Result<(), ArchiveError> {
+        while let Some((end, upload)) =
+            self.uploads.pop_front_if(|(_, upload)| self.archived < min_end || upload.is_finished())
         {
             upload.await.map_err(object_store::Error::from)??;
             self.archived = end;

@@ -1,9 +1,11 @@
 //! The `[archive]` table of `cluster.toml`.
 
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
 use crate::size::serialize_exact_size;
@@ -18,9 +20,12 @@ pub struct ArchiveConfig {
     pub endpoint: Option<String>,
     /// The region for which S3 requests are signed.
     pub region: Option<String>,
-    /// A TOML file with `access_key_id` and `secret_access_key`. Required with `s3://`. A relative
-    /// path starts at the configuration file's directory.
+    /// A TOML file with `access_key_id`, `secret_access_key` and an optional `session_token`. A
+    /// relative path starts at the configuration file's directory.
     pub credentials_file: Option<PathBuf>,
+    /// Where the keys of a role come from. With `s3://`, this or `credentials_file` is required.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub role_source: Option<RoleSource>,
     /// How long a position stays restorable.
     #[serde(with = "surgepage_protocol::duration")]
     pub retention: Duration,
@@ -36,6 +41,26 @@ pub struct ArchiveConfig {
     pub accept_unverified_snapshots: bool,
 }
 
+/// A service that issues the temporary keys of an AWS role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RoleSource {
+    /// STS, in exchange for a token such as that of a Kubernetes service account.
+    WebIdentity,
+    /// The agent of an ECS task, or of EKS Pod Identity.
+    Container,
+    /// The metadata service of an EC2 instance.
+    Instance,
+}
+
+impl FromStr for RoleSource {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(text.into_deserializer())
+    }
+}
+
 impl Default for ArchiveConfig {
     fn default() -> Self {
         Self {
@@ -43,6 +68,7 @@ impl Default for ArchiveConfig {
             endpoint: None,
             region: None,
             credentials_file: None,
+            role_source: None,
             retention: Duration::from_hours(7 * 24),
             upload_interval: Duration::from_secs(5),
             min_snapshot_distance: ByteSize::gb(1),
@@ -60,7 +86,8 @@ impl ArchiveConfig {
                 Err(format!("archive.url is {:?}, which names no bucket", self.url))
             }
             Some(("s3", _))
-                if let (Some(endpoint), Some(_)) = (&self.endpoint, &self.credentials_file) =>
+                if let Some(endpoint) = &self.endpoint
+                    && self.credentials_file.is_some() != self.role_source.is_some() =>
             {
                 match endpoint.split_once("://") {
                     Some(("http" | "https", host)) if !host.is_empty() => Ok(()),
@@ -69,10 +96,9 @@ impl ArchiveConfig {
                     )),
                 }
             }
-            Some(("s3", _)) => {
-                Err("an s3:// archive.url needs archive.endpoint and archive.credentials_file"
-                    .to_owned())
-            }
+            Some(("s3", _)) => Err("an s3:// archive.url needs archive.endpoint, and either \
+                     archive.credentials_file or archive.role_source"
+                .to_owned()),
             _ => Err(format!(
                 "archive.url is {:?}; expected file:///directory or s3://bucket/prefix",
                 self.url

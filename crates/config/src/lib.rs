@@ -9,7 +9,7 @@ mod size;
 mod text_file;
 mod tls;
 
-pub use archive::ArchiveConfig;
+pub use archive::{ArchiveConfig, RoleSource};
 pub use cluster::{
     ClusterConfig, ConfigError, LogReplicaConfig, MAX_LOG_END, MIN_LOG_SIZE, PageServerConfig,
 };

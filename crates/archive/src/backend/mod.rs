@@ -2,8 +2,11 @@
 //!
 //! No call blocks its thread, even if the file system of a directory archive hangs.
 
+mod credentials;
 mod directory;
+mod hedging;
 mod reply_check;
+mod retry;
 mod s3;
 #[cfg(test)]
 mod tests;
@@ -17,14 +20,13 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use directory::STAGING_DIRECTORY;
 use futures_util::TryStreamExt;
-use futures_util::stream::BoxStream;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use surgepage_config::ArchiveConfig;
-use surgepage_protocol::backoff::Backoff;
-use tokio::time::{Instant, sleep};
 
+use self::hedging::{Hedging, RequestClass};
+use self::retry::{STALL_TIMEOUT, collect_items, wait_for_reply};
 use crate::ArchiveError;
 use crate::paths::{IDENTITY_PATH, LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY};
 
@@ -34,24 +36,12 @@ pub const MAX_WRITES_IN_FLIGHT: usize = 20;
 /// How many listings, deletions or small reads run at once.
 pub const MAX_SMALL_REQUESTS_IN_FLIGHT: usize = 64;
 
-/// How long the first attempt of an S3 request may receive nothing. Each timeout doubles it.
-const STALL_TIMEOUT: Duration = Duration::from_secs(15);
-
 /// An upload shows no progress before its reply, so its first attempt also gets the time for its
 /// bytes at this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 128 << 10;
 
 /// How long a request is retried after its first failure, unless the caller sets another time.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A failing request gets this many attempts, even if one slow reply uses up the retry timeout.
-const MIN_ATTEMPT_COUNT: u32 = 5;
-
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-
-/// A request that only times out fails after this many attempts, whatever the retry timeout.
-const MAX_TIMEOUT_COUNT: u32 = 4;
 
 /// The reads of objects through one opened archive and its clones.
 #[derive(Debug, Default)]
@@ -68,6 +58,7 @@ pub struct Backend {
     store: Arc<dyn ObjectStore>,
     /// The root, if it is a directory.
     directory: Option<PathBuf>,
+    hedging: Option<Arc<Hedging>>,
     pub retry_timeout: Duration,
     /// Whether every write and deletion fails without a request.
     pub is_read_only: bool,
@@ -82,11 +73,10 @@ impl Backend {
         config.validate().map_err(ArchiveError::Invalid)?;
         run_blocking(move || {
             let (scheme, location) = config.url.split_once("://").unwrap_or_default();
-            if let ("s3", Some(endpoint), Some(credentials_file)) =
-                (scheme, &config.endpoint, &config.credentials_file)
-            {
-                let store = s3::open_store(&config, location, endpoint, credentials_file)?;
-                return Ok(Self::new(store, None));
+            if let ("s3", Some(endpoint)) = (scheme, &config.endpoint) {
+                let store = s3::open_store(&config, location, endpoint)?;
+                let hedging = Some(Arc::new(Hedging::new()));
+                return Ok(Self { hedging, ..Self::new(store, None) });
             }
             let root = PathBuf::from(location);
             if may_create {
@@ -105,6 +95,7 @@ impl Backend {
         Self {
             store,
             directory,
+            hedging: None,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             is_read_only: false,
             identity_body: None,
@@ -166,7 +157,7 @@ impl Backend {
             return Ok(list_entries(root.clone(), path.clone(), None).await?.1);
         }
         let list = |timeout| wait_for_reply(timeout, self.store.list_with_delimiter(Some(path)));
-        Ok(self.retry_request(STALL_TIMEOUT, list).await?.common_prefixes)
+        Ok(self.retry_read(RequestClass::new("LIST", path, 0), list).await?.common_prefixes)
     }
 
     /// Returns the sorted objects that are directly under `path`, or with `offset`, those that sort
@@ -182,7 +173,7 @@ impl Backend {
         };
         let mut objects = match &self.directory {
             Some(root) => list_entries(root.clone(), path.clone(), offset.cloned()).await?.0,
-            None => self.retry_request(STALL_TIMEOUT, list).await?,
+            None => self.retry_read(RequestClass::new("LIST", path, 0), list).await?,
         };
         objects.retain(|object| object.location.parent().as_ref() == Some(path));
         objects.sort_by(|left, right| left.location.cmp(&right.location));
@@ -201,7 +192,7 @@ impl Backend {
             }
         } else {
             let list = |timeout| collect_items(timeout, self.store.list(Some(path)));
-            objects = self.retry_request(STALL_TIMEOUT, list).await?;
+            objects = self.retry_read(RequestClass::new("LIST", path, 0), list).await?;
             // S3 tools write empty objects as directory markers.
             objects.retain(|object| object.size > 0);
         }
@@ -234,7 +225,8 @@ impl Backend {
     /// Returns the object at `path`, or a non-empty `range` of it.
     pub async fn get(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes, ArchiveError> {
         let download = |timeout| self.download_object(path, range.clone(), timeout);
-        let bytes = self.retry_request(STALL_TIMEOUT, download).await?;
+        let byte_count = range.as_ref().map_or(0, |range| range.end - range.start);
+        let bytes = self.retry_read(RequestClass::new("GET", path, byte_count), download).await?;
         self.read_counters.request_count.fetch_add(1, Relaxed);
         self.read_counters.byte_count.fetch_add(bytes.len() as u64, Relaxed);
         Ok(bytes)
@@ -277,7 +269,7 @@ impl Backend {
                 result => result.map(Some),
             }
         };
-        self.retry_request(STALL_TIMEOUT, request).await
+        self.retry_read(RequestClass::new("HEAD", path, 0), request).await
     }
 
     /// Fails if S3 lists `path`, because a gateway can answer 404 for an object that exists.
@@ -329,6 +321,9 @@ impl Backend {
             .await;
         }
         let transfer_time = Duration::from_secs(bytes.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        // A cancelled attempt can still be stored later, which is harmless only for a new segment.
+        let class = (mode == PutMode::Create && path.prefix_matches(&LOG_DIRECTORY.into()))
+            .then(|| RequestClass::new("PUT", path, bytes.len() as u64));
         let payload = PutPayload::from(bytes);
         let is_repeated = AtomicBool::new(false);
         let upload = |timeout| {
@@ -341,7 +336,7 @@ impl Backend {
                 wait_for_reply(timeout, self.store.put_opts(path, payload, options)).await
             }
         };
-        match self.retry_request(STALL_TIMEOUT + transfer_time, upload).await {
+        match self.retry_request(class, STALL_TIMEOUT + transfer_time, upload).await {
             Err(ArchiveError::Store(object_store::Error::AlreadyExists { .. }))
                 if mode == PutMode::Create =>
             {
@@ -371,7 +366,7 @@ impl Backend {
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
         self.check_writable(path)?;
         let delete = |timeout| wait_for_reply(timeout, self.store.delete(path));
-        match self.retry_request(STALL_TIMEOUT, delete).await {
+        match self.retry_request(None, STALL_TIMEOUT, delete).await {
             Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {}
             result => result?,
         }
@@ -382,53 +377,6 @@ impl Backend {
         })
         .await
     }
-
-    /// Calls `send_request` with a timeout until it succeeds, fails permanently or runs out of time.
-    async fn retry_request<T, Attempt: Future<Output = Result<T, ArchiveError>>>(
-        &self,
-        first_timeout: Duration,
-        send_request: impl Fn(Duration) -> Attempt,
-    ) -> Result<T, ArchiveError> {
-        if self.directory.is_some() {
-            // A system call cannot be cancelled, so each retry would block another thread.
-            return send_request(Duration::MAX).await;
-        }
-        let (mut attempt_count, mut timeout_count, mut first_failure_time) = (0, 0, None);
-        let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        loop {
-            attempt_count += 1;
-            match send_request(first_timeout * (1 << timeout_count)).await {
-                Err(ArchiveError::Timeout(_)) if timeout_count + 1 < MAX_TIMEOUT_COUNT => {
-                    timeout_count += 1
-                }
-                Err(ArchiveError::Store(object_store::Error::Generic { .. }))
-                    if first_failure_time.get_or_insert_with(Instant::now).elapsed()
-                        < self.retry_timeout
-                        || attempt_count < MIN_ATTEMPT_COUNT => {}
-                result => return result,
-            }
-            sleep(backoff.take_delay()).await;
-        }
-    }
-}
-
-async fn wait_for_reply<T>(
-    timeout: Duration,
-    reply: impl Future<Output = object_store::Result<T>>,
-) -> Result<T, ArchiveError> {
-    Ok(tokio::time::timeout(timeout, reply).await.map_err(|_| ArchiveError::Timeout(timeout))??)
-}
-
-/// Collects `stream`, with `timeout` for each item.
-async fn collect_items<T>(
-    timeout: Duration,
-    mut stream: BoxStream<'static, object_store::Result<T>>,
-) -> Result<Vec<T>, ArchiveError> {
-    let mut items = Vec::new();
-    while let Some(item) = wait_for_reply(timeout, stream.try_next()).await? {
-        items.push(item);
-    }
-    Ok(items)
 }
 
 async fn list_entries(

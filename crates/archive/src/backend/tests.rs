@@ -3,6 +3,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep};
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
@@ -103,7 +104,8 @@ async fn open_mock_s3_with_bodies(
         }
         anyhow::Ok(())
     });
-    Ok(Backend::open(config, false).await?)
+    // A hedge would take the reply that is meant for the next request.
+    Ok(Backend { hedging: None, ..Backend::open(config, false).await? })
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 
 mod database;
 mod object_store;
+mod uploads;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use tokio::process::Command;
 use tokio::time::sleep;
 
 use self::database::{Database, InitialPages};
-use self::object_store::ObjectStore;
+use self::object_store::{Delays, ObjectStore};
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -45,6 +46,9 @@ struct Arguments {
     cores_per_server: u16,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Time only the uploads of a log with this rate, with 50 ms for each request and 1 in 200 stalled
+    #[arg(long)]
+    upload_mb_per_second: Option<f64>,
 }
 
 struct Measurement {
@@ -60,9 +64,13 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let page_count = (arguments.database_mb * 1_000_000 / PAGE_SIZE as u64) as u32;
     let initial = InitialPages { page_count, random_bytes: arguments.random_page_bytes };
+    let delays = match arguments.upload_mb_per_second {
+        Some(_) => Delays { request: Duration::from_millis(50), stall_probability: 1.0 / 200.0 },
+        None => Delays { request: Duration::from_millis(20), stall_probability: 0.0 },
+    };
     let mut measurement = Measurement {
         binary: std::env::current_exe()?.with_file_name("../surgepage"),
-        store: ObjectStore::start(&arguments.directory.join("s3")).await?,
+        store: ObjectStore::start(&arguments.directory.join("s3"), delays).await?,
         database: Database::new(initial),
         random: Rng::with_seed(arguments.seed),
         arguments,
@@ -71,6 +79,11 @@ async fn main() -> Result<()> {
     let start_time = Instant::now();
     import_pages(source.get_config(), Arc::new(initial)).await?;
     measurement.print_step("import", start_time);
+    if let Some(rate) = measurement.arguments.upload_mb_per_second {
+        uploads::time_uploads(&source, rate * 1e6).await?;
+        measurement.print_step("uploads", start_time);
+        return Ok(());
+    }
     if measurement.arguments.log_mb > 0 {
         source.start_all()?;
         source.wait_until_ready(TIMEOUT).await?;

@@ -18,7 +18,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
-const REQUEST_DELAY: Duration = Duration::from_millis(20);
+#[derive(Clone, Copy)]
+pub struct Delays {
+    pub request: Duration,
+    /// The share of requests that never reach the server.
+    pub stall_probability: f64,
+}
 
 const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin"],
     "credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}]}]}"#;
@@ -52,7 +57,7 @@ pub struct ObjectStore {
 }
 
 impl ObjectStore {
-    pub async fn start(directory: &Path) -> Result<Self> {
+    pub async fn start(directory: &Path, delays: Delays) -> Result<Self> {
         fs::create_dir_all(directory)?;
         fs::write(directory.join("identities.json"), IDENTITIES)?;
         let credentials_file = directory.join("credentials.toml");
@@ -87,7 +92,7 @@ impl ObjectStore {
             credentials_file: Some(credentials_file),
             ..ArchiveConfig::default()
         };
-        tokio::spawn(run_proxy(listener, addresses[0], traffic.clone()));
+        tokio::spawn(run_proxy(listener, addresses[0], delays, traffic.clone()));
         Ok(Self { traffic, config, _server: server, _ports: ports })
     }
 
@@ -96,14 +101,19 @@ impl ObjectStore {
     }
 }
 
-async fn run_proxy(listener: TcpListener, server: SocketAddr, traffic: Arc<Traffic>) -> Result<()> {
+async fn run_proxy(
+    listener: TcpListener,
+    server: SocketAddr,
+    delays: Delays,
+    traffic: Arc<Traffic>,
+) -> Result<()> {
     loop {
         let (client, server) = (listener.accept().await?.0, TcpStream::connect(server).await?);
         client.set_nodelay(true).and(server.set_nodelay(true))?;
         let (client, server, is_idle) =
             (client.into_split(), server.into_split(), Arc::new(AtomicBool::new(true)));
-        tokio::spawn(forward(client.0, server.1, true, is_idle.clone(), traffic.clone()));
-        tokio::spawn(forward(server.0, client.1, false, is_idle, traffic.clone()));
+        tokio::spawn(forward(client.0, server.1, Some(delays), is_idle.clone(), traffic.clone()));
+        tokio::spawn(forward(server.0, client.1, None, is_idle, traffic.clone()));
     }
 }
 
@@ -111,18 +121,25 @@ async fn run_proxy(listener: TcpListener, server: SocketAddr, traffic: Arc<Traff
 async fn forward(
     mut input: OwnedReadHalf,
     mut output: OwnedWriteHalf,
-    is_request: bool,
+    request_delays: Option<Delays>,
     is_idle: Arc<AtomicBool>,
     traffic: Arc<Traffic>,
 ) -> Result<()> {
     let mut buffer = vec![0; 256 << 10];
+    let is_request = request_delays.is_some();
     while let length @ 1.. = input.read(&mut buffer).await? {
         let bytes = &buffer[..length];
-        if is_idle.swap(!is_request, Relaxed) && is_request {
+        if is_idle.swap(!is_request, Relaxed)
+            && let Some(delays) = request_delays
+        {
             let line = String::from_utf8_lossy(&bytes[..length.min(300)]);
             let is_write = line.starts_with("PUT") || line.contains("list-type");
             if is_write { &traffic.write_count } else { &traffic.read_count }.fetch_add(1, Relaxed);
-            sleep(REQUEST_DELAY).await;
+            if fastrand::f64() < delays.stall_probability {
+                tokio::io::copy(&mut input, &mut tokio::io::sink()).await?;
+                break;
+            }
+            sleep(delays.request).await;
         }
         if is_request { &traffic.sent_bytes } else { &traffic.received_bytes }
             .fetch_add(length as u64, Relaxed);

@@ -11,8 +11,8 @@ use bytesize::ByteSize;
 use serde_json::json;
 use surgepage_certificates::CertificateAuthority;
 use surgepage_config::{
-    ArchiveConfig, ClusterConfig, LogReplicaConfig, PUBLIC_MODE, PageServerConfig, TlsConfig,
-    parse_host, write_text,
+    ArchiveConfig, ClusterConfig, LogReplicaConfig, PUBLIC_MODE, PageServerConfig, RoleSource,
+    TlsConfig, parse_host, write_text,
 };
 use surgepage_placement::choose_shard_count;
 use surgepage_protocol::duration::parse_duration;
@@ -51,6 +51,9 @@ pub struct Arguments {
     /// Leave the workers unpinned, for machines that also run other programs
     #[arg(long)]
     no_pinning: bool,
+    /// Each host is a container: listen on all its IPv4 addresses, with metrics on port 9400
+    #[arg(long)]
+    containers: bool,
     /// The memory limit of each page server
     #[arg(long, value_name = "SIZE", default_value = "8GiB")]
     memory_limit: ByteSize,
@@ -78,6 +81,9 @@ pub struct Arguments {
     /// The file with the S3 keys on each machine, relative to cluster.toml
     #[arg(long, value_name = "FILE", conflicts_with = "no_archive")]
     archive_credentials_file: Option<PathBuf>,
+    /// Use the keys of an AWS role instead, from web-identity, container or instance
+    #[arg(long, value_name = "SOURCE", conflicts_with_all = ["no_archive", "archive_credentials_file"])]
+    archive_role_source: Option<RoleSource>,
     /// Run without an archive, so that losing every copy of a shard loses data
     #[arg(long)]
     no_archive: bool,
@@ -159,6 +165,7 @@ impl Arguments {
                 endpoint: self.archive_endpoint.clone(),
                 region: self.archive_region.clone(),
                 credentials_file: self.archive_credentials_file.clone(),
+                role_source: self.archive_role_source,
                 ..ArchiveConfig::default()
             }),
             ..ClusterConfig::default()
@@ -168,10 +175,12 @@ impl Arguments {
             AddressAllocator::new(self.log_replicas.iter().chain(&self.page_servers));
         let get_directory = |node: NodeId| Path::new(&self.data_directory).join(node.to_label());
         for (id, host) in (0..).map(ReplicaId).zip(&self.log_replicas) {
+            let address = addresses.allocate_address(host, FIRST_LOG_PORT);
             config.log_replicas.push(LogReplicaConfig {
                 id,
-                address: addresses.allocate_address(host, FIRST_LOG_PORT),
-                metrics_address: Some(addresses.allocate_metrics_address()),
+                listen_address: self.build_listen_address(&address),
+                metrics_address: Some(addresses.allocate_metrics_address(self.get_network(host))),
+                address,
                 data_directory: get_directory(NodeId::LogReplica(id)),
                 ..LogReplicaConfig::default()
             });
@@ -179,10 +188,12 @@ impl Arguments {
         for (id, text) in (0..).map(ServerId).zip(&self.page_servers) {
             // Without a zone the host is the failure domain, so copies never share a machine.
             let (host, zone) = text.split_once('@').unwrap_or((text, strip_port(text)));
+            let address = addresses.allocate_address(host, FIRST_PAGE_PORT);
             config.page_servers.push(PageServerConfig {
                 id,
-                address: addresses.allocate_address(host, FIRST_PAGE_PORT),
-                metrics_address: Some(addresses.allocate_metrics_address()),
+                listen_address: self.build_listen_address(&address),
+                metrics_address: Some(addresses.allocate_metrics_address(self.get_network(host))),
+                address,
                 data_directory: get_directory(NodeId::PageServer(id)),
                 zone: Some(zone.trim().to_owned()),
                 worker_count: self.cores_per_server,
@@ -192,6 +203,16 @@ impl Arguments {
             });
         }
         ClusterConfig { shard_count: choose_shard_count(&config), ..config }
+    }
+
+    /// Different host names may be one machine, unless they are containers.
+    fn get_network<'a>(&self, host: &'a str) -> &'a str {
+        if self.containers { strip_port(host) } else { ALL_HOSTS }
+    }
+
+    fn build_listen_address(&self, address: &str) -> Option<String> {
+        let (_, port) = address.rsplit_once(':').filter(|_| self.containers)?;
+        Some(format!("0.0.0.0:{port}"))
     }
 
     fn write_units(&self) -> std::io::Result<()> {
@@ -306,9 +327,8 @@ impl AddressAllocator {
         format!("{text}:{}", self.allocate_port(text, first_port))
     }
 
-    /// Different host names may be one machine, so every node gets its own port.
-    fn allocate_metrics_address(&mut self) -> String {
-        format!("127.0.0.1:{}", self.allocate_port(ALL_HOSTS, FIRST_METRICS_PORT))
+    fn allocate_metrics_address(&mut self, network: &str) -> String {
+        format!("127.0.0.1:{}", self.allocate_port(network, FIRST_METRICS_PORT))
     }
 }
 

@@ -6,6 +6,7 @@ mod late_segments;
 mod old_positions;
 mod outages;
 mod ownership;
+mod s3_access;
 mod unverified_snapshots;
 
 use std::fs;
