@@ -92,6 +92,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [One owner for each archive](design/archive/archive-ownership.md)
 - [Rebuilding from the archive at 4,000 workers](design/archive/archive-shard-log.md)
 - [Writing a directory archive on the disk that serves reads](design/archive/archive-writes.md)
+- [Slow and stalled S3 requests, checksums and roles](design/archive/slow-requests.md)
 
 ## PostgreSQL
 
@@ -125,6 +126,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Where roles are checked, and what TLS costs](design/operations/transport-security.md)
 - [What the simulator covers](design/operations/simulator-coverage.md)
 - [A process for each test](design/operations/test-runner.md)
+- [Containers, and testing them without an engine](design/operations/containers.md)
 
 ## Measurements
 

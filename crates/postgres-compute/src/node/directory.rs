@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt}
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::{StatVfsMountFlags, fstatvfs};
 use surgepage_config::file_access::{restrict_thread, run_unrestricted};
 use surgepage_postgres_preload::slru::SLRU_DIRECTORIES;
 use surgepage_postgres_process::{Account, list_directory};
@@ -71,6 +72,14 @@ impl NodeDirectory {
         let names = run_unrestricted(|| list_directory(&directory)).with_path(path)?;
         if !names.is_empty() && !names.contains(&LOCK_FILE_NAME.into()) {
             refuse!("{} is neither empty nor the directory of a compute node", path.display());
+        }
+        let file_system = fstatvfs(&directory).map_err(io::Error::from).with_path(path)?;
+        if file_system.f_flag.contains(StatVfsMountFlags::NOEXEC) {
+            refuse!(
+                "{} is mounted with noexec, so PostgreSQL cannot load the node's library from it; \
+                 mount it with exec, or use another directory",
+                path.display()
+            );
         }
         let owner = DirectoryOwner { account: account.clone(), directory: directory.into() };
         owner.transfer_ownership().with_path(path)?;
