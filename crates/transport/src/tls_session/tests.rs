@@ -1,6 +1,9 @@
 //! The record layer against rustls's own, and against damaged records.
 
+use std::sync::{Arc, LazyLock};
+
 use bytes::{Buf, BytesMut};
+use fastrand::Rng;
 use surgepage_certificates::CertificateAuthority;
 use surgepage_config::{ClusterConfig, LogReplicaConfig, TlsConfig};
 use surgepage_protocol::{NodeId, ReplicaId};
@@ -15,7 +18,9 @@ use super::*;
 use crate::stream::create_socket_pair;
 use crate::tls::{TlsContext, TlsSettings, build_server_name};
 
-fn create_settings() -> (std::sync::Arc<TlsSettings>, ServerName<'static>) {
+static SETTINGS: LazyLock<(Arc<TlsSettings>, ServerName)> = LazyLock::new(create_settings);
+
+fn create_settings() -> (Arc<TlsSettings>, ServerName<'static>) {
     let directory = tempfile::tempdir().unwrap();
     let label = NodeId::LogReplica(ReplicaId(0)).to_label();
     let replica = LogReplicaConfig { address: "127.0.0.1:0".to_owned(), ..Default::default() };
@@ -28,7 +33,7 @@ fn create_settings() -> (std::sync::Arc<TlsSettings>, ServerName<'static>) {
 
 /// Returns a client's session and its server's.
 async fn create_sessions() -> (TlsSession, TlsSession) {
-    let ((settings, name), (mut left, mut right)) = (create_settings(), create_socket_pair().await);
+    let ((settings, name), (mut left, mut right)) = (SETTINGS.clone(), create_socket_pair().await);
     tokio::try_join!(
         TlsSession::connect(settings.client_config.clone(), name, &mut left),
         TlsSession::accept(settings.server_config.clone(), &mut right),
@@ -38,7 +43,7 @@ async fn create_sessions() -> (TlsSession, TlsSession) {
 
 /// Returns a session, its socket, and a peer that uses only rustls.
 async fn connect_to_rustls(is_client: bool) -> (TlsSession, TcpStream, TlsStream<TcpStream>) {
-    let ((settings, name), (mut socket, other)) = (create_settings(), create_socket_pair().await);
+    let ((settings, name), (mut socket, other)) = (SETTINGS.clone(), create_socket_pair().await);
     let (client, server) = (settings.client_config.clone(), settings.server_config.clone());
     let (session, peer) = if is_client {
         let peer = async { TlsAcceptor::from(server).accept(other).await.unwrap().into() };
@@ -72,7 +77,7 @@ async fn data_key_updates_and_closing_interoperate_with_rustls() {
         let (mut session, mut socket, mut peer) = connect_to_rustls(is_client).await;
         assert_eq!(session.sealer.max_record_count, 1 << 24);
         session.sealer.max_record_count = 5;
-        let mut random = fastrand::Rng::with_seed(1);
+        let mut random = Rng::with_seed(1);
         for round in 0..200 {
             let max_bytes = 1 << random.u32(..17);
             let mut expected = vec![0; random.usize(1..=max_bytes)];
@@ -173,4 +178,85 @@ async fn authentic_records_with_invalid_contents_are_refused() {
         }
         assert!(server.opener.is_open().is_err(), "{content_type:?}");
     }
+}
+
+/// Returns random records and their data. With `is_damaged`, some of them are invalid.
+fn generate_records(sealer: &mut RecordSealer, seed: u64, is_damaged: bool) -> (Vec<u8>, Vec<u8>) {
+    let (mut random, mut records, mut data) = (Rng::with_seed(seed), Vec::new(), Vec::new());
+    sealer.max_record_count = random.u64(2..10);
+    for _ in 0..20 {
+        let max_bytes = 1 << random.u32(..14);
+        let mut content = vec![0; random.usize(..=max_bytes)];
+        random.fill(&mut content);
+        let mut record = Vec::new();
+        if is_damaged && random.u8(..10) == 0 {
+            // Small values reach the lengths and codes of alerts and key updates.
+            let mut message = [&[][..], KEY_UPDATE, &[1, 90], &[2, 0]][random.usize(..4)].to_vec();
+            message.resize_with(random.usize(..=message.len() + 2), || random.u8(..3));
+            let content_type = ContentType::from(random.u8(19..=25));
+            sealer.seal_record(content_type, &mut &message[..], &mut record).unwrap();
+        } else if random.bool() {
+            let padded = [&content[..], &[23], &vec![0; random.usize(..300)]].concat();
+            sealer.seal_record(ContentType::Unknown(0), &mut &padded[..], &mut record).unwrap();
+        } else {
+            record = seal_all(sealer, &content[..]);
+        }
+        if is_damaged && !record.is_empty() && random.u8(..20) == 0 {
+            let end = if random.bool() { HEADER_BYTES } else { record.len() };
+            match random.usize(..end) {
+                index if random.bool() => record[index] ^= 1 << random.u8(..8),
+                index if random.bool() => record.truncate(index),
+                _ => record = record.repeat(random.usize(..3)),
+            }
+        }
+        records.extend(record);
+        data.extend(content);
+    }
+    (records, data)
+}
+
+/// Returns the data that rustls delivers, and whether it would accept more.
+fn open_with_rustls(peer: TlsStream<TcpStream>, mut records: &[u8]) -> (Vec<u8>, bool) {
+    let mut connection: rustls::Connection = match peer {
+        TlsStream::Client(peer) => peer.into_inner().1.into(),
+        TlsStream::Server(peer) => peer.into_inner().1.into(),
+    };
+    let (mut data, mut is_open) = (Vec::new(), true);
+    while is_open && !records.is_empty() {
+        is_open = connection.read_tls(&mut records).is_ok()
+            && connection.process_new_packets().is_ok_and(|state| !state.peer_has_closed());
+        // It ends with `WouldBlock` while the session is open.
+        let _ = io::Read::read_to_end(&mut connection.reader(), &mut data);
+    }
+    (data, is_open)
+}
+
+/// The record layer may be stricter than rustls, but it accepts nothing that rustls refuses.
+#[tokio::test]
+async fn fuzzed_records_are_opened_as_by_rustls() {
+    let seed_count =
+        std::env::var("SURGEPAGE_FUZZ_SEEDS").map_or(300, |text| text.parse().unwrap());
+    let mut refusal_count = 0;
+    for seed in 0..seed_count {
+        let is_damaged = seed % 4 > 0;
+        let (mut session, _socket, peer) = connect_to_rustls(seed % 8 < 4).await;
+        let (records, sent_data) = generate_records(&mut session.sealer, seed, is_damaged);
+        let (expected_data, is_rustls_open) = open_with_rustls(peer, &records);
+
+        let (mut client, mut server) = create_sessions().await;
+        let records = generate_records(&mut client.sealer, seed, is_damaged).0;
+        let (mut pending, mut data) = (Vec::new(), BytesMut::new());
+        for chunk in records.chunks(Rng::with_seed(seed).usize(1..2000)) {
+            pending.extend(chunk);
+            pending = server.opener.open_records(&pending, &mut data).to_vec();
+        }
+        let is_open = server.opener.is_open().unwrap_or(false);
+        refusal_count += u64::from(!is_open);
+        assert!(expected_data.starts_with(&data), "seed {seed}");
+        // rustls checks an incomplete record's header earlier.
+        let is_equal = data == expected_data && (is_rustls_open || !pending.is_empty());
+        assert!(!is_open || is_equal, "seed {seed}");
+        assert!(is_damaged || (is_open && data == sent_data), "seed {seed}");
+    }
+    assert!(refusal_count > seed_count / 2);
 }
