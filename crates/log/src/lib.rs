@@ -23,7 +23,7 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use consensus::quorum::has_quorum;
+pub use consensus::quorum::{has_quorum, select_forced_replicas};
 pub use consensus::{DiskProof, EntryRead, Message};
 pub use feed_tree::FeedTrees;
 pub use gate::{

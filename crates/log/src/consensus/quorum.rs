@@ -36,6 +36,23 @@ pub fn has_quorum(
     supporter_count - discounted_count > replica_count / 2
 }
 
+/// Returns the replicas that a forced recovery declares current, in that order, as indexes into
+/// `trust_levels`, which starts with the longest log. They are just enough for one quorum, so that
+/// quorum includes that log.
+pub fn select_forced_replicas(trust_levels: &[DiskTrust]) -> Vec<usize> {
+    let replica_count = trust_levels.len();
+    let is_sufficient = |forced_count| {
+        let levels = trust_levels[forced_count..].iter().copied();
+        has_quorum(levels.chain(vec![DiskTrust::Proven; forced_count]), replica_count, false)
+    };
+    let forced_count =
+        (1..replica_count).find(|count| is_sufficient(*count)).unwrap_or(replica_count);
+    // The longest log may supersede the proof of a disk that the quorum needs, so that gets a new one.
+    let proven_indexes = (forced_count..replica_count)
+        .filter(|index| trust_levels[*index] == DiskTrust::Proven && !is_sufficient(0));
+    proven_indexes.chain(0..forced_count).collect()
+}
+
 /// Returns whether `voters`, which hold no entry, show that none was saved. Any voter that is not
 /// proven may have lost its disk, and a replica that has not voted may then hold the only copy.
 pub(super) fn proves_log_is_empty(
@@ -49,7 +66,15 @@ pub(super) fn proves_log_is_empty(
 #[cfg(test)]
 mod tests {
     use super::DiskTrust::{Proven, Stale, Unproven};
-    use super::has_quorum;
+    use super::{has_quorum, select_forced_replicas};
+
+    #[test]
+    fn forced_recovery_renews_the_proofs_that_its_quorum_needs() {
+        assert_eq!(select_forced_replicas(&[Stale]), [0]);
+        assert_eq!(select_forced_replicas(&[Proven, Stale, Stale]), [0, 1]);
+        assert_eq!(select_forced_replicas(&[Proven; 3]), [0]);
+        assert_eq!(select_forced_replicas(&[Unproven, Stale, Stale, Proven, Proven]), [3, 4, 0]);
+    }
 
     #[test]
     fn quorum_outvotes_one_stale_disk() {

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
-use surgepage_log::{RecoveryAddresses, Replica, Request, has_quorum};
+use surgepage_log::{RecoveryAddresses, Replica, Request, has_quorum, select_forced_replicas};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::{MoveReplica, MovedReplica};
-use surgepage_protocol::control::log::DiskTrust;
 
 use super::Site;
 use super::host::{Host, OPERATOR_TOKEN};
@@ -154,12 +153,8 @@ impl Site {
             replica.merge_moves(&addresses.new_replicas);
             trust_levels.push(statuses[&index].disk_trust);
         }
-        for (rank, &index) in order.iter().enumerate() {
-            self.get_replica_mut(index).expect("it runs").force_trust();
-            trust_levels[rank] = DiskTrust::Proven;
-            if has_quorum(trust_levels.iter().copied(), hosts.len(), false) {
-                break;
-            }
+        for rank in select_forced_replicas(&trust_levels) {
+            self.get_replica_mut(order[rank]).expect("it runs").force_trust();
         }
         self.record_event("forced recovery");
         self.members = hosts.to_vec();

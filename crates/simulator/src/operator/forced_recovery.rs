@@ -7,8 +7,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use surgepage_format::Position;
-use surgepage_log::has_quorum;
-use surgepage_protocol::control::log::DiskTrust;
+use surgepage_log::{has_quorum, select_forced_replicas};
 use surgepage_protocol::control::page_server::WorkerStatus;
 
 use crate::faults::{cancel_disk_errors, heal_faults, remove_previous_hosts};
@@ -188,15 +187,11 @@ fn force_recovery(
     for replica in &mut replicas {
         replica.join_recovery(highest_term).expect("the term is in range");
     }
-    let mut trust_levels: Vec<_> =
-        replicas.iter().map(|replica| replica.get_status().disk_trust).collect();
-    for (index, replica) in replicas.iter_mut().enumerate() {
-        replica.force_trust();
-        trust_levels[index] = DiskTrust::Proven;
-        if has_quorum(trust_levels.iter().copied(), trust_levels.len(), false) {
-            break;
-        }
-    }
+    let trust_levels =
+        Vec::from_iter(replicas.iter().map(|replica| replica.get_status().disk_trust));
+    select_forced_replicas(&trust_levels)
+        .into_iter()
+        .for_each(|index| replicas[index].force_trust());
     log.end_epoch(log_end);
     Some(log_end.position)
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use surgepage_client::{Client, ClusterConfig, ClusterStatus, NodeStatus};
 use surgepage_format::Position;
-use surgepage_log::has_quorum;
+use surgepage_log::{has_quorum, select_forced_replicas};
 use surgepage_protocol::control::log::{
     DiskTrust, ForceTrust, GetLineage, JoinRecovery, LOST_RECORDS_PROBLEM, OfferShardMap,
     ReplicaStatus,
@@ -82,14 +82,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         client.call_replica(replica.id, &request).await?;
     }
     announce_moves(client.get_config(), request.replicas).await?;
-    // Just enough replicas become trusted for one quorum, so that quorum includes the survivor.
-    let mut trust_levels: Vec<_> = replicas.iter().map(|replica| replica.disk_trust).collect();
-    for (index, replica) in replicas.iter().enumerate() {
-        client.call_replica(replica.id, &ForceTrust { last_term }).await?;
-        trust_levels[index] = DiskTrust::Proven;
-        if has_quorum(trust_levels.iter().copied(), replicas.len(), false) {
-            break;
-        }
+    let trust_levels = Vec::from_iter(replicas.iter().map(|replica| replica.disk_trust));
+    for index in select_forced_replicas(&trust_levels) {
+        client.call_replica(replicas[index].id, &ForceTrust { last_term }).await?;
     }
     let saved = client.get_saved_position().await?;
     arguments.output.print(&json!({"survivor": survivor, "saved": saved}), |_| {
