@@ -6,7 +6,7 @@
 //! it does not know, so their use must be safe with missing or outdated values, or wait for
 //! `cluster_version`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -40,6 +40,9 @@ pub(crate) enum Annotation {
     Silence(WriterSilence),
     UnprovenTerm(u64),
     LossEvidence(String),
+    LostReplicas(LostReplicas),
+    /// The leader's commit index when it sealed the entry. Only a restart reads it.
+    Commit(u64),
     TruncationEnd(Position),
     TrimPosition(Position),
     MemoryHeadroom(u64),
@@ -83,6 +86,8 @@ pub(crate) struct Annotations {
     /// What has shown that this epoch has lost saved records.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loss_evidence: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_replicas: Option<LostReplicas>,
     pub batch_checksums: BTreeMap<WriterId, BatchChecksums>,
     /// The end of the last batch that was exempt from pushback because of its truncation.
     pub truncation_end: Position,
@@ -97,6 +102,13 @@ pub(crate) struct Annotations {
     /// release appends without updating it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tail: Option<(Position, TailState)>,
+}
+
+/// The replicas without which the epoch's last `log recover` elected the leader of `term`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LostReplicas {
+    pub term: u64,
+    pub ids: BTreeSet<ReplicaId>,
 }
 
 /// How long the exclusive session `writer` has been idle under the leader of `term`. A later term
@@ -146,6 +158,8 @@ impl Annotations {
             Annotation::Silence(silence) => self.silence = silence,
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
             Annotation::LossEvidence(evidence) => self.loss_evidence = Some(evidence),
+            Annotation::LostReplicas(replicas) => self.lost_replicas = Some(replicas),
+            Annotation::Commit(_) => {}
             Annotation::TruncationEnd(position) => self.truncation_end = position,
             Annotation::MemoryHeadroom(byte_count) => self.memory_headroom = Some(byte_count),
             Annotation::Tail(end, state) => self.tail = Some((end, state)),

@@ -224,12 +224,24 @@ impl Entry {
 
     /// Iterates over the disk proofs that the entry records, each with the entry's index.
     pub(crate) fn iterate_proofs(&self) -> impl Iterator<Item = (u64, ReplicaId, DiskProof)> {
+        self.iterate_annotations().filter_map(|annotation| match annotation {
+            Annotation::DiskProof(id, proof) => Some((self.end.index, id, proof)),
+            _ => None,
+        })
+    }
+
+    /// Returns the earlier index that the entry states to be committed.
+    pub(crate) fn find_commit_index(&self) -> Option<u64> {
+        self.iterate_annotations().find_map(|annotation| match annotation {
+            Annotation::Commit(index) if index < self.end.index => Some(index),
+            _ => None,
+        })
+    }
+
+    fn iterate_annotations(&self) -> impl Iterator<Item = Annotation> {
         self.iterate_commands().filter_map(|command| {
             let Command::Control(bytes) = command else { return None };
-            match serde_json::from_slice(bytes.strip_prefix(&ControlCommand::ANNOTATION_PREFIX)?) {
-                Ok(Annotation::DiskProof(id, proof)) => Some((self.end.index, id, proof)),
-                _ => None,
-            }
+            serde_json::from_slice(bytes.strip_prefix(&ControlCommand::ANNOTATION_PREFIX)?).ok()
         })
     }
 

@@ -361,6 +361,7 @@ impl LogState {
                     // Emptied page servers may need all of the surviving log.
                     self.json.annotations.trim_position = Position(0);
                     self.json.annotations.loss_evidence = None;
+                    self.json.annotations.lost_replicas = None;
                     self.json.annotations.tail.take_if(|(end, _)| *end != start);
                 }
                 let Annotations { writers, leases, batch_checksums, truncation_end, .. } =

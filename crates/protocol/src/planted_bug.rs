@@ -15,6 +15,8 @@ pub enum PlantedBug {
     TrustStaleDisk,
     /// A replica's earlier disk still counts after another one has been proven.
     CountReplacedDisk,
+    /// A leader replaces the last records of a replica that `log recover` has declared lost.
+    ReplaceLostTail,
     /// A directory takes part at any address, as if every copy were a move.
     ServeAtAnyAddress,
     /// A new epoch serves in an outage of the archive, before it has become the owner.

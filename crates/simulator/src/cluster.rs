@@ -20,6 +20,7 @@ use crate::log::lease_holder::LeaseHolder;
 use crate::log::repair::{check_stored_log, repair_damage, scrub_random_entries};
 use crate::log::replica::ReplicaMachine;
 use crate::log::writer::{SimulatedWriter, WRITER_COUNT};
+use crate::operator::attestation::empty_replicas_with_lost_tails;
 use crate::operator::forced_recovery::{ForcedRecovery, lacks_quorum};
 use crate::operator::placement::propose_next_map;
 use crate::page_server::faults::{DataRisk, Fault};
@@ -302,6 +303,9 @@ impl Cluster {
             self.archive_objects.run_step(replicas, servers, log, world);
         }
         scrub_random_entries(replicas, world);
+        if world.now >= self.fault_phase_end && !self.forced_recovery.is_running() {
+            empty_replicas_with_lost_tails(replicas, world);
+        }
         if self.forced_recovery == ForcedRecovery::Finished {
             self.forced_recovery = self.postponed_recovery.take().unwrap_or(self.forced_recovery);
         }

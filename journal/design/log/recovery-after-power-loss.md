@@ -44,4 +44,25 @@ empty disk, during the command, or in place of a survivor; it was only paused; t
 468 of 468 commits, its timeline, a physical slot, and a logical slot that decoded them all.
 
 A false statement was refused if a page server had the records, and stopped the log if a writer did. With neither, the lost replica returned with 30 kB of acknowledged
-records and silently discarded them, in two runs of two. Its disk does not say that they were committed. The runbook had promised a stop.
+records and silently discarded them, in two runs of two. Its disk did not say that they were committed.
+
+## The return of a lost replica after a false statement
+
+A restarted replica knew only the commit index of its segment's start, so up to 64 MiB of saved records looked like the unsaved tail that any deposed leader has.
+
+| Option | Verdict |
+|---|---|
+| Stop the log whenever a lost replica returns with records that the log lacks | Rejected. Under load a leader nearly always has such a tail, so a true statement would end in a forced recovery. |
+| Sync the commit index before each acknowledgement | Rejected: a second sync in every commit. |
+| Move the tail to a file, and rejoin | Rejected: a new kind of file, with its own limits of space and its own reader, for a case in which an operator is already present. |
+| **Each entry states the leader's commit index, and no leader replaces the rest of the tail** | Chosen. |
+
+The statement is an annotation of about 40 bytes in an entry that is written anyway. After 100 ms without an entry, an empty one carries it. A restart takes it as its commit index,
+so the [late evidence](late-evidence-of-loss.md) of a replica applies as if the process had never stopped, and stops the log.
+
+What remains are the last entries before the power loss, for which no disk can know whether they were acknowledged. The first entry of the recovered leader names the lost replicas,
+so every later leader also knows them. It sends nothing to one whose records it lacks, and reports `log_replica_keeps_records`. Writes continue, since a true statement gives the same state.
+The recovered leader begins its stream to such a replica after its own first entry, or one that was only cut off would accept that entry before it had stated its log.
+
+A later `log recover` that counts this replica as a survivor replaces its tail, because the quorum needs it. The tests are `moves::power_loss` in the simulator, with a planted bug,
+and `power_loss::false_statement_stops_the_log_once_the_lost_replica_returns`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use surgepage_format::Position;
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
 
@@ -59,8 +60,13 @@ impl Leader {
 impl Consensus {
     pub(super) fn become_leader(&mut self) {
         let log_end = self.log.get_end();
-        let peers = self.peer_ids.iter().map(|id| Peer::new(*id, log_end, self.now)).collect();
-        self.role = Role::Leader(Leader { peers, first_index: log_end.index + 1, transfer: None });
+        // A lost replica rejects this boundary, and so states its log before it gets any entry.
+        let first_end = LogPoint { term: self.vote.term, index: log_end.index + 1, ..log_end };
+        let create_peer = |&id| {
+            Peer::new(id, if self.is_declared_lost(id) { first_end } else { log_end }, self.now)
+        };
+        let peers = self.peer_ids.iter().map(create_peer).collect();
+        self.role = Role::Leader(Leader { peers, first_index: first_end.index, transfer: None });
         (self.election_deadline, self.vote_count) = (self.now + 2 * ELECTION_TIMEOUT, 0);
     }
 
@@ -140,6 +146,13 @@ impl Consensus {
             .find_map(|peer| Some((peer.id, peer.conflicting_commit?)))
     }
 
+    /// Iterates over the live followers that keep records which this log lacks, each with their end.
+    pub fn iterate_lost_tails(&self) -> impl Iterator<Item = (ReplicaId, Position)> {
+        let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
+        let peers = leader.into_iter().flat_map(|leader| leader.iterate_live_peers(self.now));
+        peers.filter_map(|peer| Some((peer.id, peer.lost_tail_end?.position)))
+    }
+
     /// Returns whether the leader, and enough followers for a majority, have room for records.
     pub fn has_quorum_with_space(&self) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
@@ -197,6 +210,14 @@ impl Consensus {
     ) {
         let counted_trust = self.apply_attestation(sender, incarnation, trust);
         let Role::Leader(leader) = &mut self.role else { return };
+        let known_tail_end = leader.find_peer(sender).lost_tail_end;
+        let lost_tail_end = match *body {
+            Body::Reject { log_end, commit, .. } => (known_tail_end == Some(log_end)
+                || self.has_lost_tail(sender, commit, log_end))
+            .then_some(log_end),
+            _ => None,
+        };
+        let Role::Leader(leader) = &mut self.role else { return };
         let leader_end = self.log.get_end();
         let peer = leader.find_peer(sender);
         let is_replaced = peer.trust == DiskTrust::Proven
@@ -210,6 +231,7 @@ impl Consensus {
         }
         (peer.trust, peer.stated_proof, peer.last_reply_time) = (trust, proof, self.now);
         (peer.counted_trust, peer.conflicting_commit) = (counted_trust, None);
+        peer.lost_tail_end = lost_tail_end;
         let previous_index = peer.durable_index;
         match *body {
             Body::Acknowledge { durable_index, has_space } if durable_index <= leader_end.index => {
@@ -220,6 +242,7 @@ impl Consensus {
             Body::Reject { commit, .. } if self.log.lacks_point(commit) => {
                 peer.conflicting_commit = Some(commit)
             }
+            Body::Reject { .. } if lost_tail_end.is_some() => {}
             Body::Reject { stream_id, log_end, commit } if stream_id == peer.stream.id => {
                 let is_matching =
                     log_end.term == self.vote.term || self.log.contains_point(log_end);

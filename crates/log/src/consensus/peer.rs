@@ -35,6 +35,8 @@ pub(super) struct Peer {
     pub stated_proof: DiskProof,
     /// The end of its committed log, if the leader's log lacks that entry.
     pub conflicting_commit: Option<LogPoint>,
+    /// The end of its log, if [`super::Consensus::has_lost_tail`].
+    pub lost_tail_end: Option<LogPoint>,
     /// The first index that was created after `incarnation` became known.
     pub proof_index: u64,
     pub has_space: bool,
@@ -57,6 +59,7 @@ impl Peer {
             counted_trust: DiskTrust::Stale,
             stated_proof: DiskProof::default(),
             conflicting_commit: None,
+            lost_tail_end: None,
             proof_index: 0,
             has_space: true,
             last_reply_time: now,

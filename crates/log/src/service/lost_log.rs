@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use surgepage_protocol::control::log::{ConfirmAppend, LOST_RECORDS_PROBLEM};
+use surgepage_format::Position;
+use surgepage_protocol::control::log::{ConfirmAppend, LOST_RECORDS_PROBLEM, LOST_TAIL_PROBLEM};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;
-use surgepage_protocol::{ProtocolVersion, ServiceError};
+use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
 
 use super::LeaderService;
 use crate::LogState;
@@ -39,6 +40,16 @@ fn find_follower_conflict(consensus: &Consensus) -> Option<Problem> {
         commit.position
     );
     Some(Problem::new("log_replica_ahead_of_log", Impact::Diverged, cause))
+}
+
+fn describe_lost_tail((follower, end): (ReplicaId, Position)) -> Problem {
+    let cause = format!(
+        "log replica {follower} has returned with records up to position {end} that the log lacks, and \
+         keeps them. If no disk had been rolled back before `log recover`, they were never saved: \
+         restart it on an empty data directory. Otherwise read them with `log dump --offline-replica \
+         {follower}`"
+    );
+    Problem::new(LOST_TAIL_PROBLEM, Impact::Degraded, cause)
 }
 
 fn find_recorded_loss(state: &LogState) -> Option<Problem> {
@@ -142,6 +153,7 @@ impl LeaderService {
             .map(|lost| lost.problem.clone())
             .into_iter()
             .chain(find_follower_conflict(consensus))
+            .chain(consensus.iterate_lost_tails().map(describe_lost_tail))
             .chain(find_recorded_loss(consensus.log.get_state()))
     }
 

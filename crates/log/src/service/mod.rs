@@ -172,6 +172,9 @@ impl LeaderService {
             let annotation = Annotation::UnprovenTerm(consensus.get_vote().term);
             proposer.propose_control(ControlCommand::Annotate(annotation));
         }
+        if let Some(replicas) = consensus.find_lost_replicas() {
+            proposer.propose_control(ControlCommand::Annotate(Annotation::LostReplicas(replicas)));
+        }
         Self {
             first_report_deadline: may_lack_records.then_some(now + FIRST_REPORT_TIMEOUT),
             term: consensus.get_vote().term,
@@ -372,6 +375,7 @@ impl LeaderService {
         if now >= self.next_retention_time && self.is_active(consensus) {
             self.next_retention_time = now + RETENTION_INTERVAL;
             self.replicate_applied_position();
+            self.proposer.record_idle_commit(consensus);
             self.sessions.handle_tick(now, &mut self.proposer);
             self.election.observe_fence(self.proposer.state.get_last_fence());
             self.election.handle_tick(now);

@@ -20,11 +20,16 @@ use crate::{Reply, RequestToken};
 /// An entry of this size is sealed at once.
 const FULL_ENTRY_BYTES: usize = 1 << 20;
 
+/// After this long without an entry, an empty one states that the last records are committed.
+const IDLE_COMMIT_DELAY: Duration = Duration::from_millis(100);
+
 pub(super) struct Proposer {
     /// The state after every proposed command.
     pub state: LogState,
     builder: EntryBuilder,
     last_seal_time: Duration,
+    /// The saved position that the last [`Annotation::Commit`] implies.
+    stated_position: Position,
     pub group_commit: GroupCommit,
     pub commit_latency: CommitLatency,
     /// Each reply with the index that must commit first, in index order.
@@ -41,6 +46,7 @@ impl Proposer {
             state,
             builder,
             last_seal_time: Duration::ZERO,
+            stated_position: Position(0),
             group_commit: GroupCommit::default(),
             commit_latency: CommitLatency::default(),
             waiting_replies: VecDeque::new(),
@@ -117,7 +123,21 @@ impl Proposer {
         }
     }
 
+    /// Opens an entry if the log is idle, and no replica's disk shows that its last records are saved.
+    pub fn record_idle_commit(&mut self, consensus: &Consensus) {
+        if consensus.log.get_commit().position > self.stated_position
+            && consensus.get_time() >= self.last_seal_time + IDLE_COMMIT_DELAY
+        {
+            self.open_entry();
+        }
+    }
+
     fn seal_entry(&mut self, consensus: &mut Consensus) {
+        let commit = consensus.log.get_commit();
+        if self.get_log_end() > self.stated_position {
+            self.stated_position = commit.position;
+            self.propose_control(ControlCommand::Annotate(Annotation::Commit(commit.index)));
+        }
         for (id, proof) in consensus.list_unrecorded_proofs() {
             self.propose_control(ControlCommand::Annotate(Annotation::DiskProof(id, proof)));
         }

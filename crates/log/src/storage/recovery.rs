@@ -65,15 +65,17 @@ impl RecoveredLog {
         self.entries.last().map_or(self.commit, |entry| entry.end)
     }
 
-    /// Returns a committed index at which the state has the epoch of the last record. A leader
-    /// accepts records only after the first entry of its term, which names the epoch, has committed.
+    /// Returns the last index that the entries show to be committed. The state there has the epoch of
+    /// the last record, since a leader accepts records only after its first entry has committed.
     pub(crate) fn infer_commit_index(&self) -> u64 {
         let last_with_records = self.entries.iter().rfind(|entry| entry.end.position > entry.start);
         let term = last_with_records.map(|entry| entry.end.term);
         let first_of_term = self.entries.iter().find(|entry| Some(entry.end.term) == term);
+        let stated_index = self.entries.iter().rev().find_map(Entry::find_commit_index);
         first_of_term
             .filter(|entry| entry.end.term > self.commit.term)
             .map_or(self.commit.index, |entry| entry.end.index)
+            .max(stated_index.unwrap_or(0))
     }
 }
 

@@ -63,6 +63,10 @@ pub struct SavedPosition {
 /// The kind of the problem of a log that has recorded evidence of lost records in its epoch.
 pub const LOST_RECORDS_PROBLEM: &str = "saved_records_lost";
 
+/// The kind of the problem of a replica that `log recover` declared lost, and that has returned with
+/// records which may have been saved.
+pub const LOST_TAIL_PROBLEM: &str = "log_replica_keeps_records";
+
 /// Names a batch by its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchId {

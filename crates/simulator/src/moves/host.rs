@@ -193,6 +193,7 @@ impl Site {
 
     fn send_client_request(&mut self, process: &mut Process) {
         if process.has_pending_request
+            || !self.is_appending
             || !process.replica.is_leader()
             || self.random.f64() >= APPEND_PROBABILITY
         {

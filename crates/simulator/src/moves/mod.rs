@@ -7,6 +7,8 @@ mod archive;
 mod checker;
 mod host;
 mod operator;
+#[cfg(test)]
+mod power_loss;
 mod random_run;
 #[cfg(test)]
 mod scenarios;
@@ -45,6 +47,8 @@ struct Site {
     next_number: u64,
     /// The probability of a transient fault in each tick.
     fault_probability: f64,
+    /// Whether the leaders get appends.
+    is_appending: bool,
     summary: Summary,
     is_traced: bool,
 }
@@ -77,6 +81,7 @@ impl Site {
             messages: BTreeMap::new(),
             next_number: 0,
             fault_probability: 0.0,
+            is_appending: true,
             summary: Summary::default(),
             is_traced,
         };

@@ -1,7 +1,7 @@
 //! Does what `log recover` does, with a true statement. No saved record may be lost.
 
 use surgepage_log::has_quorum;
-use surgepage_protocol::control::log::{AttestDisks, DiskTrust};
+use surgepage_protocol::control::log::{AttestDisks, DiskTrust, LOST_TAIL_PROBLEM};
 
 use crate::log::replica::ReplicaMachine;
 use crate::world::World;
@@ -37,6 +37,24 @@ pub fn attest_surviving_disks(
         // The command can be interrupted.
         if world.draw_bool(0.9) {
             replica.attest_disks(attestation.clone()).expect("the process is the checked one");
+        }
+    }
+}
+
+/// Empties each lost replica that has returned with unsaved records, as the leader's problem asks.
+pub fn empty_replicas_with_lost_tails(replicas: &mut [ReplicaMachine], world: &mut World) {
+    let statuses = replicas.iter().filter_map(|machine| Some(machine.get_replica()?.get_status()));
+    let problems = statuses.flat_map(|status| status.problems);
+    let problems = Vec::from_iter(problems.filter(|problem| problem.kind == LOST_TAIL_PROBLEM));
+    for (index, machine) in replicas.iter_mut().enumerate() {
+        let prefix = format!("log replica {index} ");
+        if problems.iter().any(|problem| problem.cause.starts_with(&prefix)) {
+            world.write_trace(format_args!("replica {index} is emptied"));
+            world.count_occurrence("lost tail kept");
+            let mut disk = machine.disk.lock_state();
+            (disk.files, disk.was_damaged) = (Default::default(), true);
+            drop(disk);
+            machine.crash_process(5_000, world);
         }
     }
 }

@@ -122,6 +122,41 @@ async fn false_statement_is_refused_by_a_page_server_or_stops_the_log_once_that_
     cluster.assert_no_leader().await;
 }
 
+#[tokio::test]
+async fn false_statement_stops_the_log_once_the_lost_replica_returns() {
+    let cluster = LogCluster::start().await;
+    append_text(&cluster, b"first").await;
+    let get_copy_path = |id| cluster.get_data_directory(id).with_extension("copy");
+    for id in SURVIVORS {
+        cluster.kill_replica(id);
+        copy_path(&cluster.get_data_directory(id), &get_copy_path(id));
+    }
+    // Every commit now needs the lost replica's disk.
+    cluster.start_replica(SURVIVORS[0]);
+    append_text(&cluster, b"lost").await;
+    append_text(&cluster, b"lost, and after the commit of the previous batch").await;
+    let dump = ["log", "dump", "--offline-replica=2", "--json"];
+    lose_power(&cluster);
+    let expected_dump = cluster.run_command(&dump).expect_success();
+    for id in SURVIVORS {
+        fs::remove_dir_all(cluster.get_data_directory(id)).unwrap();
+        fs::rename(get_copy_path(id), cluster.get_data_directory(id)).unwrap();
+    }
+    start_survivors(&cluster).await;
+    cluster.run_command(&RECOVER).expect_success();
+    append_text(&cluster, b"another record at the lost position").await;
+
+    cluster.start_replica(LOST);
+    wait_until("the log records the loss", async || {
+        let problems = cluster.connect().get_cluster_status().await.problems;
+        problems.iter().any(|entry| entry.problem.kind == LOST_RECORDS_PROBLEM).then_some(())
+    })
+    .await;
+    cluster.kill_replica(LOST);
+    cluster.assert_no_leader().await;
+    assert_eq!(cluster.run_command(&dump).expect_success(), expected_dump);
+}
+
 fn spawn_replica(cluster: &LogCluster, id: ReplicaId, mark_directory: &Path) -> Child {
     let mut command = Command::new(BINARY);
     command.args(["log-server", "--log-filter=off", &format!("--id={id}"), "--mark-dir"]);
