@@ -13,7 +13,7 @@ checkpoint every 30 s, pgbench wrote 10,184 bytes a transaction instead of 549, 
 | Where does a consumer wait? | In the authentication hook of a physical replication connection, and before `pg_create_physical_replication_slot`. The primary turns images on, switches the segment, since streams start at its first byte, and starts a checkpoint, since slots and a read node's backups start at one. | Replication commands have no hook. |
 | And `wal_keep_size`? | It counts as a consumer, since its purpose is a standby without a slot. | |
 | How does a read node ask? | With a second lease, which outlasts the node by 30 s and shows in `leases list`. | A new replicated field, for one bit. |
-| And a read node of 0.2.0, after a failover during the upgrade? | Its standby silently got WAL without images, so its lease counts as a consumer. The primary recognizes it by an xmin and a holder without the prefix `read node`, which misses a node with `hot_standby_feedback = off`. | |
+| And a read node of 0.2.0, after a failover during the upgrade? | Its standby silently got WAL without images, so its lease counts as a consumer. That lease looks like any other of 0.2.0, so all of those count: their holders state no protocol version. Images were always on in 0.2.0. | Counting only leases with an xmin missed a node with `hot_standby_feedback = off`. |
 | How does a new primary know? | Images that were on stay on, as if a consumer had just left. The first primary after an import or a restore has no such predecessor. | |
 | What does an explicit `full_page_writes` mean? | What it means on stock, so existing configurations keep their behavior. | |
 

@@ -7,6 +7,7 @@ use nix::sys::signal::Signal;
 use surgepage_client::Client;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Endpoint, TemporaryServer};
+use surgepage_protocol::control::holders::{Holder, WithHolder};
 use surgepage_protocol::control::log::AcquireLease;
 use tempfile::TempDir;
 
@@ -202,16 +203,23 @@ fn lease_of_a_read_node_of_release_0_2_0_keeps_images_on() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary = database.start_node(&[])?;
     primary.endpoint.run_sql(CREATE_TABLE)?;
-    wait_until_off(&primary.endpoint)?;
-    let tag = Some(primary.endpoint.run_sql("select pg_current_xact_id()")?.parse()?);
     let _runtime_guard = database.runtime.enter();
     let client = Client::new(database.cluster.get_config())?;
     let position = database.runtime.block_on(client.get_saved_position())?;
-    let request = AcquireLease { lease: None, position, duration: Duration::from_secs(60), tag };
-    let lease = database.runtime.block_on(client.call_leader(&request))?;
-    wait_until("images are on", || has_images(&primary.endpoint))?;
-    database.runtime.block_on(client.release_lease(lease))?;
-    wait_until_off(&primary.endpoint)
+    let duration = Duration::from_secs(300);
+    let _current_lease = database.runtime.block_on(client.acquire_lease(position, duration))?;
+    wait_until_off(&primary.endpoint)?;
+    // With `hot_standby_feedback = off`, the lease has no xmin.
+    for tag in [Some(primary.endpoint.run_sql("select pg_current_xact_id()")?.parse()?), None] {
+        let request = AcquireLease { lease: None, position, duration, tag };
+        let description = "pid 7 on host (surgepage)".to_owned();
+        let request = WithHolder { request, holder: Holder { description, ..Holder::default() } };
+        let lease = database.runtime.block_on(client.call_leader(&request))?;
+        wait_until("images are on", || has_images(&primary.endpoint))?;
+        database.runtime.block_on(client.release_lease(lease))?;
+        wait_until_off(&primary.endpoint)?;
+    }
+    Ok(())
 }
 
 #[test]
