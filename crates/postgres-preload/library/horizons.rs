@@ -3,12 +3,20 @@
 //! Each process caches the xid below which rows are dead. On a read node that ignores the primary's
 //! slots, so the session would prune catalog rows that logical decoding needs. An invalidation
 //! message, which a process reads at each transaction start and each new lock, corrects the cache.
+//! A scan of a catalog that has already begun reads no message, and is cancelled instead.
 
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
+use crate::libc;
 use crate::postgres::{self, Opaque};
+use crate::report::log_warning;
+
+/// How long a promotion waits for the scans of catalogs to end.
+const SCAN_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// `pg_database`. Any shared relation would do.
 const RELATION_ID: u32 = 1262;
@@ -22,7 +30,30 @@ struct RelationInvalidation {
     _padding: u32,
 }
 
+/// `LockInstanceData`.
+#[repr(C)]
+struct LockInstance {
+    _database_id: u32,
+    relation_id: u32,
+    _other_tag_fields: [u8; 6],
+    kind: u8,
+    _method: u8,
+    held_modes: c_int,
+    _waiting_mode_and_transaction: [u32; 3],
+    _wait_start: i64,
+    process_id: c_int,
+    _leader_and_flags: [u32; 2],
+}
+
+/// `LockData`.
+#[repr(C)]
+struct LockTable {
+    length: c_int,
+    locks: *const LockInstance,
+}
+
 unsafe extern "C" {
+    fn GetLockStatusData() -> *const LockTable;
     fn CacheRegisterRelcacheCallback(callback: extern "C" fn(usize, u32), argument: usize);
     fn GetOldestNonRemovableTransactionId(relation: Opaque) -> u32;
     fn SendSharedInvalidMessages(messages: &RelationInvalidation, count: c_int);
@@ -39,6 +70,42 @@ pub fn invalidate_horizons() {
         RelationInvalidation { kind: -2, database_id: 0, relation_id: RELATION_ID, _padding: 0 };
     // SAFETY: the message has PostgreSQL's layout.
     unsafe { SendSharedInvalidMessages(&message, 1) };
+}
+
+/// Runs after [`invalidate_horizons`]. A process that is seen without a lock on any catalog reads
+/// that message before its next scan of one. An idle session ignores the cancellation.
+pub fn cancel_catalog_scans() {
+    const SIGINT: c_int = 2;
+    let (deadline, mut process_ids) = (Instant::now() + SCAN_TIMEOUT, list_catalog_readers());
+    while !process_ids.is_empty() && Instant::now() < deadline {
+        std::thread::sleep(SCAN_TIMEOUT / 10);
+        process_ids = &process_ids & &list_catalog_readers();
+    }
+    for process_id in process_ids {
+        log_warning(format!(
+            "cancelling the statement of process {process_id}, whose scan of a catalog could remove \
+             rows that a replication slot needs after the promotion"
+        ));
+        libc::kill(process_id, SIGINT);
+    }
+}
+
+fn list_catalog_readers() -> BTreeSet<c_int> {
+    const LOCKTAG_RELATION: u8 = 0;
+    const FIRST_UNPINNED_OBJECT_ID: u32 = 12000;
+    // SAFETY: the result is a copy that lives as long as the current memory context.
+    let locks = unsafe {
+        let table = &*GetLockStatusData();
+        std::slice::from_raw_parts(table.locks, table.length as usize)
+    };
+    let locks = locks.iter().filter(|lock| {
+        lock.kind == LOCKTAG_RELATION
+            && lock.relation_id < FIRST_UNPINNED_OBJECT_ID
+            && lock.held_modes != 0
+    });
+    // A prepared transaction has the id 0.
+    let own_id = std::process::id() as c_int;
+    locks.map(|lock| lock.process_id).filter(|id| ![0, own_id].contains(id)).collect()
 }
 
 /// Runs before a statement. One in an open transaction may take no new lock, and so read no message.

@@ -196,6 +196,7 @@ pub fn load_primary_slots() {
             postgres::LWLockAcquire(lock, LockMode::Exclusive);
         }
     }
+    let retains_catalog_rows = states.iter().any(|state| state.get_xmins()[1] != 0);
     for state in states.into_iter().filter(SlotState::is_persistent) {
         let name = state.get_name();
         fs::remove_dir_all(Path::new(SLOT_DIRECTORY).join(&*name.to_string_lossy()))
@@ -216,6 +217,9 @@ pub fn load_primary_slots() {
     // SAFETY: this process holds the lock.
     unsafe { postgres::LWLockRelease(lock) };
     crate::horizons::invalidate_horizons();
+    if retains_catalog_rows {
+        crate::horizons::cancel_catalog_scans();
+    }
 }
 
 /// Raises an error if renaming `source` would create a slot that a read node cannot keep.

@@ -13,4 +13,8 @@ horizon back on read nodes would have changed where their temporary logical slot
 
 **Test.** `failover::session_of_a_promoted_node_keeps_the_catalog_rows_of_a_logical_slot`.
 
-**Limit.** By the code, a statement that scans a catalog across the end of recovery, and takes no new lock, keeps the old horizon until it ends. This was not reproduced.
+**A scan in progress.** A statement that scans a catalog across the end of recovery takes no new lock, and kept the old horizon. `catalog_scan_across_a_promotion_keeps_the_rows_of_a_logical_slot`
+broke the slot that way. If any slot has a `catalog_xmin`, the startup process now waits up to 100 ms for each process to be seen without a lock on a catalog, and cancels the statements of the others.
+A signal handler that lowers the cached horizon would cancel nothing, but can interrupt the code that writes that cache.
+
+**Limit.** Such a scan of a table with `user_catalog_table = true` is not cancelled, because the startup process cannot read that option. Only custom output plugins use it.

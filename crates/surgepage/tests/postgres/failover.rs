@@ -227,6 +227,51 @@ fn session_of_a_promoted_node_keeps_the_catalog_rows_of_a_logical_slot() -> Resu
     Ok(())
 }
 
+#[test]
+fn catalog_scan_across_a_promotion_keeps_the_rows_of_a_logical_slot() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let options = ["-cwal_level=logical", "-cautovacuum=off"];
+    let first = start_node(&database, "a", &options)?;
+    let second = start_node(&database, "b", &options)?;
+    // Only a full page is pruned.
+    let create_tables = |prefix| {
+        (0..100).map(|index| format!("create table {prefix}{index} ();")).collect::<String>()
+    };
+    let script = [create_tables("a"), "create table t (n int);".into(), create_tables("b")];
+    first.endpoint.run_sql(&script.concat())?;
+    first.endpoint.run_sql("select pg_create_logical_replication_slot('s', 'test_decoding')")?;
+    let file_number = first.endpoint.run_sql("select pg_relation_filenode('t')")?;
+    first.endpoint.run_sql("insert into t values (7); drop table t")?;
+    second.endpoint.wait_for_replay(&first.endpoint)?;
+
+    let mut lock_holder = Session::connect(&second.endpoint)?;
+    lock_holder.run_sql("select pg_advisory_lock(1)")?;
+    let mut session = Session::connect(&second.endpoint)?;
+    // This scan computes the session's horizon.
+    let query = format!(
+        "set enable_seqscan = off; set enable_bitmapscan = off; set synchronize_seqscans = off;
+         select count(relname) from pg_class where reltablespace = 0 and relfilenode = {file_number};
+         reset enable_seqscan"
+    );
+    session.check_rows(&query, "0")?;
+    let scan = std::thread::spawn(move || {
+        session.run_sql(
+            "select count(pg_advisory_lock_shared(1)::text || relkind::text) from pg_class",
+        )
+    });
+    wait_until("the scan waits on its first row", || {
+        Ok(second.endpoint.run_sql("select count(*) from pg_locks where not granted")? == "1")
+    })?;
+    switch_over(&database, "b")?;
+    drop(lock_holder);
+    let scan_result = scan.join().expect("the thread does not panic");
+    let query =
+        "select data from pg_logical_slot_get_changes('s', null, null) where data ~ 'INSERT'";
+    assert_eq!(second.endpoint.run_sql(query)?, "table public.t: INSERT: n[integer]:7");
+    assert!(format!("{:#}", scan_result.unwrap_err()).contains("canceling statement"));
+    Ok(())
+}
+
 fn count_served_pages(database: &TestDatabase) -> Result<u64> {
     let status = database.runtime.block_on(database.cluster.create_client()?.get_cluster_status());
     let servers = status.page_servers.iter().flat_map(|server| &server.status);
