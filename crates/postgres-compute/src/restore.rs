@@ -4,7 +4,7 @@ use surgepage_archive::ArchiveError;
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalCutter};
-use surgepage_postgres_preload::message::AUTO_CONFIGURATION_PATH;
+use surgepage_postgres_preload::message::INHERITED_SUBSCRIPTIONS_PATH;
 use tempfile::TempDir;
 
 use crate::error::{ComputeError, Result, refuse};
@@ -174,21 +174,10 @@ impl RestoredDatabase {
         Ok(Some(cutter.get_position()))
     }
 
-    /// Keeps the copy's subscriptions from running. They name the source's slots on their publishers,
-    /// so the source would miss every change that they receive.
-    pub async fn disable_subscriptions(&mut self) -> Result<()> {
-        let files = &mut self.snapshot.user_files;
-        let mut text = match files.get(AUTO_CONFIGURATION_PATH) {
-            Some(contents) => self.source.read_file(contents).await?,
-            None => Vec::new(),
-        };
-        text.extend_from_slice(b"\nmax_logical_replication_workers = '0'\n");
-        files.insert(AUTO_CONFIGURATION_PATH.to_owned(), Contents::from_bytes(&text)?);
-        Ok(())
-    }
-
     /// Writes the snapshot and its WAL to the archive of `target`, whose pages are restored.
-    pub async fn upload(self, target: &ClusterConfig) -> Result<()> {
+    pub async fn upload(mut self, target: &ClusterConfig) -> Result<()> {
+        let marker = Contents::from_bytes(&[])?;
+        self.snapshot.user_files.insert(INHERITED_SUBSCRIPTIONS_PATH.to_owned(), marker);
         let (store, position) = (MetadataStore::open(target).await?, target.start_position);
         let redo_start = self.snapshot.redo_start;
         let segment_start = self.snapshot.identity.get_segment_start(redo_start);

@@ -142,7 +142,7 @@ fn sync_local_file(path: &str) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-fn save_change(change: FileChange) -> io::Result<u64> {
+pub fn save_change(change: FileChange) -> io::Result<u64> {
     send_request(Request::SaveFiles { change }, &mut [])
 }
 

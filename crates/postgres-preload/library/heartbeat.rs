@@ -27,6 +27,7 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
                 crate::restored_pages::log_restored_pages();
                 crate::takeover_repair::log_repaired_pages();
             }
+            crate::subscriptions::start_detachment();
             crate::full_page_writes::update_images();
             postgres::XLogFlush(postgres::get_inserted_wal_end());
         }

@@ -80,6 +80,7 @@ mod slots;
 mod slru;
 mod slru_history;
 mod standby_names;
+mod subscriptions;
 mod subtransactions;
 mod sweeper;
 mod takeover_repair;
@@ -126,6 +127,7 @@ extern "C" fn _PG_init() {
     std::sync::LazyLock::force(&durable_files::ORIGINAL_KILL);
     primary_lease::install_lease_hook();
     horizons::install_invalidation_hook();
+    subscriptions::install_launcher_hook();
     read_consistency::define_setting();
     page_images::install_transaction_hooks();
     wal_switch::install_commit_hook();

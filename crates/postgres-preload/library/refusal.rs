@@ -130,6 +130,7 @@ unsafe extern "C" fn process_utility(
             raise_error(reason);
         }
         primary_lease::check_utility_statement((*(*statement).utility_statement).tag);
+        crate::subscriptions::check_utility_statement((*(*statement).utility_statement).tag);
         next_function(
             statement,
             query,

@@ -1,4 +1,4 @@
-//! Registers and paces background workers that use shared memory but no database.
+//! Registers and paces background workers.
 
 use std::ffi::{CStr, c_int};
 use std::sync::atomic::Ordering::SeqCst;
@@ -6,13 +6,34 @@ use std::time::Duration;
 
 use crate::libc;
 use crate::message::LIBRARY_PATH;
-use crate::postgres::{self, BackgroundWorker};
+use crate::postgres::{self, BackgroundWorker, Opaque};
 use crate::shared::get_shared_state;
 
-/// Makes the postmaster start `function_name` at once, and again after an error.
+unsafe extern "C" {
+    fn RegisterDynamicBackgroundWorker(worker: &mut BackgroundWorker, handle: Opaque) -> bool;
+}
+
+/// Makes the postmaster start `function_name` at once, without a database, and again after an error.
 pub fn register_worker(name: &CStr, function_name: &CStr) {
-    const BGWORKER_SHMEM_ACCESS: i32 = 1;
-    let mut worker = BackgroundWorker {
+    // SAFETY: the caller is `_PG_init`, and PostgreSQL copies the struct.
+    unsafe { postgres::RegisterBackgroundWorker(&mut describe_worker(name, function_name)) };
+}
+
+/// Like [`register_worker`] on a running primary, for a worker that connects to a database. Returns
+/// false if `max_worker_processes` are in use.
+pub fn start_database_worker(name: &CStr, function_name: &CStr) -> bool {
+    const BGWORKER_BACKEND_DATABASE_CONNECTION: c_int = 2;
+    const START_AFTER_RECOVERY: c_int = 2;
+    let mut worker = describe_worker(name, function_name);
+    worker.flags |= BGWORKER_BACKEND_DATABASE_CONNECTION;
+    worker.start_time = START_AFTER_RECOVERY;
+    // SAFETY: PostgreSQL copies the struct, and the handle is optional.
+    unsafe { RegisterDynamicBackgroundWorker(&mut worker, std::ptr::null_mut()) }
+}
+
+fn describe_worker(name: &CStr, function_name: &CStr) -> BackgroundWorker {
+    const BGWORKER_SHMEM_ACCESS: c_int = 1;
+    BackgroundWorker {
         name: pad_with_zeros(name.to_bytes()),
         kind: pad_with_zeros(name.to_bytes()),
         flags: BGWORKER_SHMEM_ACCESS,
@@ -21,9 +42,7 @@ pub fn register_worker(name: &CStr, function_name: &CStr) {
         library_name: pad_with_zeros(LIBRARY_PATH.as_bytes()),
         function_name: pad_with_zeros(function_name.to_bytes()),
         arguments: [0; _],
-    };
-    // SAFETY: the caller is `_PG_init`, and PostgreSQL copies the struct.
-    unsafe { postgres::RegisterBackgroundWorker(&mut worker) };
+    }
 }
 
 /// Calls `run_step` and sleeps for the time that it returns, until the server shuts down.

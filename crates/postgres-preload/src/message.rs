@@ -27,6 +27,10 @@ pub const REPAIR_START_PATH: &str = "surgepage/repair-start";
 /// has caught up.
 pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
 
+/// A user file that exists from a restore or a branch until a primary has detached the subscriptions
+/// from the source's slots.
+pub const INHERITED_SUBSCRIPTIONS_PATH: &str = "surgepage_inherited_subscriptions";
+
 /// A file whose modification time is when a primary stops accepting connections, if it exists.
 pub const SERVING_DEADLINE_PATH: &str = "surgepage/serving-deadline";
 

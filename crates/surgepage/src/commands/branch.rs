@@ -103,9 +103,6 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     match action {
         Action::Create { new_cluster, output } => {
             let mut cluster = new_cluster.prepare_cluster().await?;
-            if let Some(database) = &mut cluster.database {
-                database.disable_subscriptions().await?;
-            }
             let (id, position) = (cluster.config.cluster_id, cluster.config.start_position);
             Archive::open(&cluster.source_config).await?.create_branch(&cluster.config).await?;
             cluster.finish().await?;

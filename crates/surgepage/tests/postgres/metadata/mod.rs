@@ -135,15 +135,16 @@ pub fn check_restored_primary(
     position: Position,
     check_node: impl FnOnce(&NodeProcess) -> Result<()>,
 ) -> Result<()> {
-    check_copied_primary(database, &["restore"], position, check_node)
+    check_copied_primary(database, &["restore"], position, |node, _| check_node(&node))
 }
 
 /// Like [`check_restored_primary`], with any `subcommand` that creates a cluster at a position.
+/// `check_node` also gets a function that starts another primary.
 fn check_copied_primary(
     database: &TestDatabase,
     subcommand: &[&str],
     position: Position,
-    check_node: impl FnOnce(&NodeProcess) -> Result<()>,
+    check_node: impl FnOnce(NodeProcess, &dyn Fn() -> Result<NodeProcess>) -> Result<()>,
 ) -> Result<()> {
     wait_until_restorable(database, position)?;
     let directory = tempfile::tempdir()?;
@@ -156,9 +157,12 @@ fn check_copied_primary(
     cluster.replace_ports()?;
     cluster.start_all()?;
     database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
-    let mut command = Command::new(BINARY);
-    command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
-    check_node(&NodeProcess::start(command, &database.installation)?)
+    let start_primary = || {
+        let mut command = Command::new(BINARY);
+        command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
+        anyhow::Ok(NodeProcess::start(command, &database.installation)?)
+    };
+    check_node(start_primary()?, &start_primary)
 }
 
 fn wait_until_restorable(database: &TestDatabase, position: Position) -> Result<()> {
