@@ -11,4 +11,5 @@
 - **Test:** `claim_fails_if_a_stopped_old_replica_holds_unarchived_log`, `replicas_that_keep_or_rename_their_directories_claim_without_accepting_a_loss`.
 - **Cost:** a move of stopped replicas on several machines needs the option, also if nothing is lost. So does a repeated claim, since the first has discarded the recorded directories.
 - **Remaining:** a claim at the owner's own addresses replaces no replica, and checks none. A clone of a whole machine, with its host name, paths and inodes, passes for the old directories
-  if it has those of a quorum (`claim_on_a_clone_of_the_old_machine_drops_no_unarchived_log`, which is expected to fail).
+  if it has those of a quorum.
+- **Since 0.3.0:** [`archive claim` no longer exists](../../design/log/replica-addresses.md), and its tests are gone. See `copy_at_other_addresses_serves_nothing_with_any_archive` in the simulator.

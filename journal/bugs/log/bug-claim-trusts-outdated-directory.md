@@ -1,4 +1,4 @@
-# `archive claim` takes a replica's former directory for its log (open)
+# `archive claim` took a replica's former directory for its log
 
 - **Found by:** a model testing the log service.
 - **Symptom:** during an outage of the archive, each replica restarted from a copy of its directory, and the former directories remained. The cluster saved a record and stopped. It then started
@@ -9,4 +9,5 @@
 - **Why no check can tell:** the former directories and the archive hold the same bytes whether or not a copy has served. So either every claim from stopped replicas needs the option, or
   a replica in a new directory must not serve while the archive is unreachable, which ends moves and replacements during an outage.
 - **Not tried:** a copy could mark its former directory. That misses an empty replacement, another host and an unmounted disk, and writes outside the replica's own directory.
-- **Test:** `test_claim_from_a_directory_that_was_replaced_during_an_outage_is_refused`, an expected failure.
+- **Fix:** [`archive claim` no longer exists](../../design/log/replica-addresses.md). Only a forced recovery moves most replicas at once, and it names the position after which records are lost.
+- **Test:** `former_directories_of_every_replica_elect_no_leader` in the simulator.

@@ -10,5 +10,4 @@
 - **Regression:** in its first form, a damaged or foreign segment failed reads that had not needed it before. A model saw that by reading
   (`redundant_segment_that_is_damaged_or_foreign_stops_no_read`).
 - **Cost:** a listing and two reads of `owners/` for each segment. A subscription from the archive reads each of the overlapping segments.
-- **Remaining:** a request that is already sent can still arrive late. Readers then refuse that range until the operator moves the object out
-  (`owner_log_is_readable_beside_a_late_segment_of_another_log`, which is expected to fail). To choose between the two, they would need an epoch in each segment, which changes the format.
+- **Since 0.3.0:** a request that is already sent can still arrive late, but each segment names its origin, so readers ignore it (`owner_log_is_readable_beside_a_late_segment_of_another_log`).

@@ -1,4 +1,4 @@
-# Open: a claim by a log that is trimmed past the archive's end compares nothing
+# A claim by a log that was trimmed past the archive's end compared nothing
 
 - **Found by:** a model testing the log.
 - **Symptom:** a copy got its own archive, saved 300 MiB and trimmed its log. Its URL was then set to the running original's archive, which held another record. `archive claim` succeeded
@@ -6,5 +6,5 @@
   asked for `--accept-loss-after` once the copy was stopped. That last step was not run.
 - **Cause:** `ClaimingLog::compare_with_archive` in `surgepage/src/commands/claiming_log.rs` skips the segments up to `trimmed`. It does not refuse `trimmed > archived`,
   which `OwnedArchive::open` later refuses as `LostLog`.
-- **Fix:** none was tried. The command could refuse `trimmed > archived` before it changes the owner.
-- **Test:** `claim_is_refused_if_the_log_is_trimmed_past_the_archive`, which is expected to fail.
+- **Fix:** [`archive claim` no longer exists](../../design/log/replica-addresses.md).
+- **Test:** `copy_at_other_addresses_serves_nothing_with_any_archive` in the simulator.

@@ -10,7 +10,7 @@
   lost WAL. It would start without an error, and show the rows of aborted transactions that reuse those ids. The fix does not depend on the checkpoint.
 - **Tests:** `late_manifests_of_lost_wal_are_ignored_and_deleted`, `entry_is_orphaned_only_after_the_entry_of_a_later_primary`.
 - **Cost:** one more listing for each choice of a snapshot.
-- **Remaining:** a snapshot of 0.1.0's format or of `end-stream` names no primary, and is not checked (`late_snapshot_of_lost_wal_is_skipped_although_it_names_no_primary`, which is expected to fail).
+- **Since 0.3.0:** a snapshot of 0.1.0's format or of `end-stream` names no primary, but the archive's lineage hides it (`late_snapshot_of_lost_wal_is_skipped_although_it_names_no_primary`).
   A request that is delayed for longer than `retention` can outlast the entry that exposes it, but its position has then expired.
 
 ## Other late requests

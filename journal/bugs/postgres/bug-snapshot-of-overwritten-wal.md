@@ -11,5 +11,4 @@
   after a forced recovery deleted valid snapshots. A model testing the fix showed that on real processes. Reading the leader before the fence (de3bb488) could record too early a term, which brought
   the PANIC back. It now records the leader that writes first after the fence (`takeover_that_is_recorded_after_a_later_election_deletes_no_snapshot`).
 - **Cost:** two empty objects for each takeover, which stay, and one more request to the log for each start and takeover.
-- **Remaining:** a primary of an earlier release records no takeover. The archive has no lineage, so a restore uses such a snapshot until a node has started after the forced recovery.
-  Both have an expected-failure test in `snapshot/takeovers.rs`.
+- **Since 0.3.0:** snapshots name their origin, which replaces `takeovers/` and also covers restores (`snapshot_of_replaced_wal_is_skipped_before_any_node_has_started`).

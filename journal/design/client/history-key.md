@@ -27,4 +27,14 @@ Only the reader can bring the evidence, since the server cannot tell this from a
 ## Cost and limits
 
 After a majority of the log machines has rebooted, writes resume 1 s later, and a page server that has not reached the log since then refuses reads.
-A client of 0.2.0, a pinned client that no majority answers, and disks from before the upgrade to 0.3.0 are not covered.
+
+## Review
+
+A model that had not written this read the client's lease and cache, the gate, the worker, shard copies and reads of the archive, and found no error. It ran nothing.
+Three cases stay outside the fault model. Each needs a majority of older disks, and a page server that clients reach but that has reached no replica since.
+
+| Case | Attempted remedy | Why it fails |
+|---|---|---|
+| A client of 0.2.0 | A server without the log refuses a bare epoch. | Every client sends that until the first power loss, so each loss of quorum would stop pinned readers. |
+| A pinned client that no majority answers | It takes the history id of any one current replica. | Its polls then wait 2 s for the silent replicas, which is longer than the lease of 1 s. Without a lease, only a history id in every reply with a position would be exact. |
+| Disks from before the upgrade | Their leader draws a history id if all replicas run 0.3.0. | That state is also a power loss in the middle of an upgrade, where page servers of 0.2.0 would refuse every read. |
