@@ -30,30 +30,7 @@ struct RelationInvalidation {
     _padding: u32,
 }
 
-/// `LockInstanceData`.
-#[repr(C)]
-struct LockInstance {
-    _database_id: u32,
-    relation_id: u32,
-    _other_tag_fields: [u8; 6],
-    kind: u8,
-    _method: u8,
-    held_modes: c_int,
-    _waiting_mode_and_transaction: [u32; 3],
-    _wait_start: i64,
-    process_id: c_int,
-    _leader_and_flags: [u32; 2],
-}
-
-/// `LockData`.
-#[repr(C)]
-struct LockTable {
-    length: c_int,
-    locks: *const LockInstance,
-}
-
 unsafe extern "C" {
-    fn GetLockStatusData() -> *const LockTable;
     fn CacheRegisterRelcacheCallback(callback: extern "C" fn(usize, u32), argument: usize);
     fn GetOldestNonRemovableTransactionId(relation: Opaque) -> u32;
     fn SendSharedInvalidMessages(messages: &RelationInvalidation, count: c_int);
@@ -86,26 +63,17 @@ pub fn cancel_catalog_scans() {
             "cancelling the statement of process {process_id}, whose scan of a catalog could remove \
              rows that a replication slot needs after the promotion"
         ));
-        libc::kill(process_id, SIGINT);
+        libc::kill(process_id.cast_signed(), SIGINT);
     }
 }
 
-fn list_catalog_readers() -> BTreeSet<c_int> {
-    const LOCKTAG_RELATION: u8 = 0;
+fn list_catalog_readers() -> BTreeSet<u32> {
     const FIRST_UNPINNED_OBJECT_ID: u32 = 12000;
-    // SAFETY: the result is a copy that lives as long as the current memory context.
-    let locks = unsafe {
-        let table = &*GetLockStatusData();
-        std::slice::from_raw_parts(table.locks, table.length as usize)
-    };
-    let locks = locks.iter().filter(|lock| {
-        lock.kind == LOCKTAG_RELATION
-            && lock.relation_id < FIRST_UNPINNED_OBJECT_ID
-            && lock.held_modes != 0
+    let locks = crate::locks::list_locks().into_iter().filter(|lock| {
+        lock.held_modes != 0 && lock.find_relation().is_some_and(|id| id < FIRST_UNPINNED_OBJECT_ID)
     });
     // A prepared transaction has the id 0.
-    let own_id = std::process::id() as c_int;
-    locks.map(|lock| lock.process_id).filter(|id| ![0, own_id].contains(id)).collect()
+    locks.map(|lock| lock.process_id).filter(|id| ![0, std::process::id()].contains(id)).collect()
 }
 
 /// Runs before a statement. One in an open transaction may take no new lock, and so read no message.

@@ -33,6 +33,7 @@ mod hot_pages;
 mod image_scanner;
 mod isolation;
 mod libc;
+mod locks;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/log_patterns.rs"]
 mod log_patterns;

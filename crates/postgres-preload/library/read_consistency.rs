@@ -39,23 +39,6 @@ const ENTRIES: &[EnumEntry; 3] = &[
     EnumEntry(null(), 0, false),
 ];
 
-/// `LockInstanceData`.
-#[repr(C)]
-struct LockInstance {
-    tag: [u32; 4],
-    held_modes: c_int,
-    awaited_mode: c_int,
-    _transaction_and_wait_start: [u64; 2],
-    process_id: u32,
-    _leader_and_fast_path: [u32; 2],
-}
-
-#[repr(C)]
-struct LockData {
-    count: c_int,
-    instances: *const LockInstance,
-}
-
 unsafe extern "C" {
     /// The first field of a `Port` is its socket.
     static mut MyProcPort: *const c_int;
@@ -79,7 +62,6 @@ unsafe extern "C" {
         assign_hook: extern "C" fn(c_int, Opaque),
         show_hook: Opaque,
     );
-    safe fn GetLockStatusData() -> *const LockData;
     safe fn IsTransactionOrTransactionBlock() -> bool;
     fn MarkGUCPrefixReserved(prefix: *const c_char);
     safe fn ProcessProcSignalBarrier();
@@ -215,11 +197,7 @@ fn is_blocking_replay() -> bool {
     if !IsTransactionOrTransactionBlock() {
         return false;
     }
-    // SAFETY: the result has `count` instances, and lasts as long as the current memory context.
-    let locks = unsafe {
-        let data = &*GetLockStatusData();
-        std::slice::from_raw_parts(data.instances, data.count as usize)
-    };
+    let locks = crate::locks::list_locks();
     let startup_process_id = get_shared_state().startup_process_id.load(SeqCst);
     let process_id = std::process::id();
     // Replay takes only `AccessExclusiveLock`, which conflicts with every mode.
