@@ -167,6 +167,20 @@ impl Client {
         let _ = timeout(self.timeout, Box::pin(discover)).await;
     }
 
+    /// Returns whether one of a few random page servers answers within the client's timeout.
+    pub async fn probe_page_servers(&self) -> bool {
+        let router = &self.shared.router;
+        let probe = async {
+            if router.get_cached_routes().is_none() && router.fetch_shard_map().await.is_err() {
+                return false;
+            }
+            let servers = router.sample_servers(SEARCHED_SERVER_COUNT);
+            let calls = servers.iter().map(|channel| channel.call(&GetLogView {}));
+            FuturesUnordered::from_iter(calls).any(|reply| async move { reply.is_ok() }).await
+        };
+        timeout(self.timeout, Box::pin(probe)).await.unwrap_or(false)
+    }
+
     /// Runs `call` to the log. After a refused handshake it runs it once more if a replica has
     /// moved, because another node may have taken that replica's address. It fails if the accepted
     /// epoch is known to have ended, before or after `call`.

@@ -38,6 +38,7 @@ pub(crate) enum Annotation {
     ReplicaMove(MovedReplica),
     EndedKey(u64),
     Silence(WriterSilence),
+    PrimarySilence(PrimarySilence),
     UnprovenTerm(u64),
     LossEvidence(String),
     LostReplicas(LostReplicas),
@@ -75,6 +76,8 @@ pub(crate) struct Annotations {
     /// The keys of recently cancelled or ended sessions, whose late requests open nothing.
     pub ended_keys: VecDeque<u64>,
     pub silence: WriterSilence,
+    #[serde(skip_serializing_if = "PrimarySilence::is_zero")]
+    pub primary_silence: PrimarySilence,
     /// The last id that release 0.1.0 gave a lease. It counted from 1.
     pub last_version_1_lease: u64,
     /// The last term whose leader no proven majority has elected, so that it may have lacked records.
@@ -120,6 +123,19 @@ pub(crate) struct WriterSilence {
     pub idle_time: Duration,
 }
 
+/// For how long leaders have had no sign of life of the database that holds the session `writer`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PrimarySilence {
+    pub writer: WriterId,
+    pub duration: Duration,
+}
+
+impl PrimarySilence {
+    pub fn is_zero(&self) -> bool {
+        self.duration.is_zero()
+    }
+}
+
 /// The CRC-32C of each of a session's last batches. Release 0.1.x kept none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BatchChecksums {
@@ -156,6 +172,7 @@ impl Annotations {
             Annotation::DiskProof(id, proof) => _ = self.disk_proofs.insert(id, proof),
             Annotation::ReplicaMove(moved) => _ = self.moved_replicas.merge_move(&moved),
             Annotation::Silence(silence) => self.silence = silence,
+            Annotation::PrimarySilence(silence) => self.primary_silence = silence,
             Annotation::UnprovenTerm(term) => self.unproven_term = term,
             Annotation::LossEvidence(evidence) => self.loss_evidence = Some(evidence),
             Annotation::LostReplicas(replicas) => self.lost_replicas = Some(replicas),

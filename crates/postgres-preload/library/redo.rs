@@ -24,7 +24,7 @@ use crate::postgres::{
     self, BUILTIN_RESOURCE_MANAGER_COUNT, BufferTag, DecodedBlock, INIT_FORK, Locator, LockMode,
     MAIN_FORK, PaddedLock, RedoFunction, VISIBILITY_MAP_FORK, WalReader,
 };
-use crate::replay_delay::{limit_capacity_settings, register_startup_process};
+use crate::replay_delay::{check_capacity_settings, register_startup_process};
 use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::visibility_map::{clears_map_bits, get_map_tag};
 use crate::{full_page_writes, subtransactions, takeover_repair};
@@ -175,7 +175,7 @@ unsafe fn adapt_record(kind: (u8, u8), xid: u32, main_data: *mut u8) -> bool {
             RUNNING_TRANSACTIONS => return !subtransactions::apply_running_transactions(main_data),
             // The location belongs to the server that wrote the WAL. An empty one is in place.
             TABLESPACE_CREATE => *main_data.add(4) = 0,
-            PARAMETER_CHANGE => limit_capacity_settings(&mut *main_data.cast()),
+            PARAMETER_CHANGE => check_capacity_settings(&*main_data.cast()),
             SMGR_TRUNCATE => {
                 return !is_database_missing(main_data.add(4).cast::<Locator>().read());
             }

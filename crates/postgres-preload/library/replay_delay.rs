@@ -45,7 +45,7 @@ pub fn register_startup_process() {
 pub fn apply_pending_promotion() {
     let (shared, is_pending) = (get_shared_state(), Path::new(PENDING_PROMOTION_PATH).exists());
     let was_pending = shared.is_promotion_pending.swap(is_pending, SeqCst);
-    if is_pending {
+    if is_pending && !shared.lacks_capacity.load(SeqCst) {
         SetRecoveryPause(false);
     }
     let process_id = shared.startup_process_id.load(SeqCst);
@@ -54,23 +54,21 @@ pub fn apply_pending_promotion() {
     }
 }
 
-/// Lowers the `settings` of a parameter change to this server's, once a promotion has caught up.
-/// Its fence cannot be withdrawn, and PostgreSQL would pause at a higher value and then exit. It
-/// still exits if the WAL has more transactions or locks than it can hold.
-pub fn limit_capacity_settings(settings: &mut [c_int; 5]) {
-    if std::fs::metadata(PENDING_PROMOTION_PATH).is_ok_and(|metadata| metadata.len() > 0) {
-        // SAFETY: the variables are constant after the postmaster has started.
-        let limits = unsafe {
-            [
-                MaxConnections,
-                max_worker_processes,
-                max_wal_senders,
-                max_prepared_xacts,
-                max_locks_per_xact,
-            ]
-        };
-        settings.iter_mut().zip(limits).for_each(|(value, limit)| *value = limit.min(*value));
-    }
+/// Runs before the replay of a parameter change. PostgreSQL pauses if any of `settings` is above this
+/// server's, and would exit if a promotion ended that pause.
+pub fn check_capacity_settings(settings: &[c_int; 5]) {
+    // SAFETY: the variables are constant after the postmaster has started.
+    let limits = unsafe {
+        [
+            MaxConnections,
+            max_worker_processes,
+            max_wal_senders,
+            max_prepared_xacts,
+            max_locks_per_xact,
+        ]
+    };
+    let lacks_capacity = settings.iter().zip(limits).any(|(value, limit)| *value > limit);
+    get_shared_state().lacks_capacity.store(lacks_capacity, SeqCst);
 }
 
 extern "C" fn update_delays(_signal: c_int) {

@@ -41,6 +41,8 @@ pub struct SharedState {
     /// In recovery, the end of the last record whose redo has begun to clear visibility map bits.
     pub map_read_position: AtomicU64,
     pub is_promotion_pending: AtomicBool,
+    /// Whether replay has met settings of a primary that are above this server's.
+    pub lacks_capacity: AtomicBool,
     /// Whether the postmaster has begun to end its children for a shutdown.
     pub is_stopping_children: AtomicBool,
     /// 0 before the first record is replayed.

@@ -23,8 +23,7 @@ pub const WAL_START_PATH: &str = "surgepage/wal-start";
 /// in it can come from that server's WAL.
 pub const REPAIR_START_PATH: &str = "surgepage/repair-start";
 
-/// A file that exists while a read node prepares to fence the primary. It is empty until the node
-/// has caught up.
+/// A file that exists while a read node prepares to fence the primary.
 pub const PENDING_PROMOTION_PATH: &str = "surgepage/pending-promotion";
 
 /// A user file that exists from a restore or a branch until a primary has detached the subscriptions

@@ -1,7 +1,8 @@
 //! Decides when a silent primary is replaced, and by which compute node.
 //!
-//! The state lasts for one term, and comes from the nodes' reports. Losing it only delays a
-//! takeover: a nominee becomes the primary through a fence that names the session it replaces.
+//! The state comes from the nodes' reports, and only a long silence of the primary outlasts the term.
+//! Losing it only delays a takeover: a nominee becomes the primary through a fence that names the
+//! session it replaces.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,6 +16,8 @@ use surgepage_protocol::control::failover::{
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::{ServiceError, WriterId};
+
+use crate::annotations::PrimarySilence;
 
 /// A tick advances the clock by this much at most, so a pause of the leader is nobody's silence.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(200);
@@ -35,6 +38,14 @@ const MAX_CRASH_DELAY: Duration = Duration::from_secs(30);
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Every running node has reported after this long.
 const LISTING_DELAY: Duration = Duration::from_millis(1200);
+/// A silence of at least [`LISTING_DELAY`] is replicated each time it has grown by this much.
+const SILENCE_STEP: Duration = Duration::from_millis(250);
+/// For at least this long, only a primary's successor must have had answers of page servers. It is
+/// longer than their reports can differ in an outage of all page servers.
+const MIN_STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a takeover may stay at one position after its fence. It doubles with each consecutive
+/// one, since all nodes may need that long.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The limit on the nodes that hold a session or are candidates, and separately on the others.
 const MAX_NODE_COUNT: usize = 1024;
@@ -53,6 +64,14 @@ struct Tenure {
     start_time: Duration,
     /// When it last appended, or its database last answered.
     activity_time: Duration,
+    /// Its silence under earlier leaders, until it shows any activity.
+    earlier_silence: Duration,
+    /// For how long no page server has answered it.
+    storage_silence: Duration,
+    /// Until its database opens, its position and since when it has been there.
+    takeover_progress: Option<(Position, Duration)>,
+    /// How many of its predecessors have consecutively never opened.
+    earlier_stall_count: u32,
     /// Its own timeout, once it has reported. Its renewals then no longer count as activity.
     failover_after: Option<Duration>,
     resignation_time: Option<Duration>,
@@ -69,6 +88,29 @@ impl Tenure {
         self.crashed_node.map_or(0, |_| earlier_count + 1)
     }
 
+    /// Takes a sign of life from `age` before `now`.
+    fn record_activity(&mut self, now: Duration, age: Duration) {
+        self.activity_time = self.activity_time.max(now.saturating_sub(age));
+        self.earlier_silence = self.earlier_silence.min(age.saturating_sub(now));
+    }
+
+    /// Takes a report of the holder.
+    fn record_state(&mut self, now: Duration, state: &NodeState) {
+        let timeout = state.candidacy.as_ref().map(|candidacy| candidacy.failover_after);
+        (self.failover_after, self.storage_silence) =
+            (Some(timeout.unwrap_or_default()), state.storage_silence);
+        let progress = self.takeover_progress.filter(|(position, _)| *position == state.position);
+        self.takeover_progress =
+            (state.role == NodeRole::TakingOver).then(|| progress.unwrap_or((state.position, now)));
+        let takeover_timeout = TAKEOVER_TIMEOUT * (1 << self.earlier_stall_count.min(16));
+        // A shutdown has as long as a silent primary.
+        if state.role != NodeRole::Stopping
+            && self.takeover_progress.is_none_or(|(_, time)| now - time < takeover_timeout)
+        {
+            self.record_activity(now, state.hang_duration);
+        }
+    }
+
     fn has_ended(&self) -> bool {
         !self.fence.is_open || self.resignation_time.is_some()
     }
@@ -82,10 +124,25 @@ impl Tenure {
             Some(time) => time + crash_delay,
             None if !self.fence.is_open => Duration::ZERO,
             None => {
-                let timeout = failover_after.max(self.failover_after.unwrap_or_default());
-                self.activity_time.saturating_add(timeout.max(MIN_FAILOVER_AFTER))
+                // The replicated silence may be outdated, so the holder still has time for a report.
+                let timeout = self.select_timeout(failover_after);
+                let remainder = timeout.saturating_sub(self.earlier_silence);
+                self.activity_time.saturating_add(remainder.max(timeout.min(LISTING_DELAY)))
             }
         }
+    }
+
+    fn select_timeout(&self, failover_after: Duration) -> Duration {
+        failover_after.max(self.failover_after.unwrap_or_default()).max(MIN_FAILOVER_AFTER)
+    }
+
+    /// Returns whether page servers have long answered `candidate`, whose timeout is
+    /// `failover_after`, but not the holder.
+    fn lacks_storage(&self, candidate: &NodeState, failover_after: Duration) -> bool {
+        let difference = self.storage_silence.saturating_sub(candidate.storage_silence);
+        !self.has_ended()
+            && difference.min(candidate.storage_uptime)
+                >= self.select_timeout(failover_after).max(MIN_STORAGE_TIMEOUT)
     }
 }
 
@@ -105,13 +162,41 @@ pub(super) struct Election {
 }
 
 impl Election {
+    /// Creates the election of a new leader, whose log ends with `fence` and `silence`.
+    pub fn new(fence: Fence, silence: PrimarySilence) -> Self {
+        let earlier_silence =
+            if silence.writer == fence.writer { silence.duration } else { Duration::ZERO };
+        Self { tenure: Tenure { fence, earlier_silence, ..Tenure::default() }, ..Self::default() }
+    }
+
+    /// Returns the silence to replicate in place of `replicated`, if that is outdated.
+    pub fn find_silence_change(&self, replicated: PrimarySilence) -> Option<PrimarySilence> {
+        let Tenure { fence: Fence { writer, .. }, activity_time, earlier_silence, .. } =
+            self.tenure;
+        let duration = self.clock - activity_time + earlier_silence;
+        if !replicated.is_zero() && (replicated.writer != writer || duration < replicated.duration)
+        {
+            return Some(PrimarySilence::default());
+        }
+        let awaits_expiry =
+            !self.tenure.has_ended() && self.successor.is_some() && self.nominees.is_empty();
+        (awaits_expiry && duration >= LISTING_DELAY.max(replicated.duration + SILENCE_STEP))
+            .then_some(PrimarySilence { writer, duration })
+    }
+
     /// Takes the newest fence, which may be uncommitted.
     pub fn observe_fence(&mut self, fence: Fence) {
         if fence.writer != self.tenure.fence.writer {
             let (start_time, earlier_crash_count) = (self.clock, self.tenure.count_crashes());
             let activity_time = start_time;
-            self.tenure =
-                Tenure { start_time, activity_time, earlier_crash_count, ..Tenure::default() };
+            let Tenure { takeover_progress, earlier_stall_count, .. } = self.tenure;
+            self.tenure = Tenure {
+                start_time,
+                activity_time,
+                earlier_crash_count,
+                earlier_stall_count: takeover_progress.map_or(0, |_| earlier_stall_count + 1),
+                ..Tenure::default()
+            };
             (self.nominees, self.switchover) = (Vec::new(), None);
         }
         self.tenure.fence = fence;
@@ -119,7 +204,7 @@ impl Election {
 
     pub fn record_append(&mut self, writer: WriterId) {
         if writer == self.tenure.fence.writer {
-            self.tenure.activity_time = self.clock;
+            self.tenure.record_activity(self.clock, Duration::ZERO);
         }
     }
 
@@ -171,19 +256,13 @@ impl Election {
             tenure.resignation_time.get_or_insert(clock);
             tenure.crashed_node = resignation.has_crashed.then_some(id);
         } else if state.writer == Some(tenure.fence.writer) {
-            let timeout = state.candidacy.as_ref().map(|candidacy| candidacy.failover_after);
-            tenure.failover_after = Some(timeout.unwrap_or_default());
-            // A shutdown has as long as a silent primary.
-            if state.role != NodeRole::Stopping {
-                let answer_time = clock.saturating_sub(state.hang_duration);
-                tenure.activity_time = tenure.activity_time.max(answer_time);
-            }
+            tenure.record_state(clock, &state);
         }
         let lag_bytes = log_end.bytes_since(state.position);
         self.nodes.insert(id, Node { state, lag_bytes, first_report_time, report_time: clock });
         Ok(if self.is_nominated(id) {
-            let replaced_writer = self.tenure.fence.writer;
-            Directive::TakeOver(FenceCondition { replaced_writer, nominee: Some(id) })
+            let condition = FenceCondition::new(self.tenure.fence.writer);
+            Directive::TakeOver(FenceCondition { nominee: Some(id), ..condition })
         } else if self.tenure.has_ended() && self.nominees.is_empty() && self.can_take_over(id) {
             Directive::Wait
         } else {
@@ -191,9 +270,13 @@ impl Election {
         })
     }
 
-    /// Fails unless a session with `condition` may open now.
-    pub fn check_condition(&self, condition: FenceCondition) -> Result<(), ServiceError> {
-        let (FenceCondition { replaced_writer, nominee }, last_writer) =
+    /// Fails unless a session with `condition` may open now, at `log_end`.
+    pub fn check_condition(
+        &self,
+        condition: FenceCondition,
+        log_end: Position,
+    ) -> Result<(), ServiceError> {
+        let (FenceCondition { replaced_writer, nominee, max_log_end }, last_writer) =
             (condition, self.tenure.fence.writer);
         let reason = if PlantedBug::IgnoreFenceCondition.is_active() {
             return Ok(());
@@ -201,6 +284,8 @@ impl Election {
             format!("exclusive session {last_writer} has opened since {replaced_writer}")
         } else if nominee.is_some_and(|id| !self.is_nominated(id)) {
             format!("the node is no longer nominated to replace session {last_writer}")
+        } else if let Some(max_log_end) = max_log_end.filter(|max| log_end > *max) {
+            format!("session {last_writer} has appended after max_log_end {max_log_end}")
         } else {
             return Ok(());
         };
@@ -319,10 +404,12 @@ impl Election {
     }
 
     fn may_replace_primary(&self, id: u64) -> bool {
-        let candidacy = self.nodes.get(&id).and_then(|node| node.state.candidacy.as_ref());
-        let expiry_time =
-            candidacy.map(|terms| self.tenure.compute_expiry_time(terms.failover_after));
-        self.can_take_over(id) && expiry_time.is_some_and(|time| time <= self.clock)
+        let Some(Node { state, .. }) = self.nodes.get(&id) else { return false };
+        self.can_take_over(id)
+            && state.candidacy.as_ref().is_some_and(|terms| {
+                self.tenure.compute_expiry_time(terms.failover_after) <= self.clock
+                    || self.tenure.lacks_storage(state, terms.failover_after)
+            })
     }
 
     /// Returns the best candidate among those that `is_included` accepts.
@@ -341,6 +428,7 @@ impl Election {
             // The lag of current nodes is ignored, so that the successor stays the same.
             let position = (!is_current).then_some(state.position);
             (
+                state.storage_silence < MIN_STORAGE_TIMEOUT,
                 repeated_node == Some(id),
                 is_current,
                 priority,

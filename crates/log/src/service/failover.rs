@@ -8,7 +8,9 @@ use surgepage_protocol::control::failover::{
 use surgepage_protocol::{ProtocolVersion, ServiceError};
 
 use super::LeaderService;
+use crate::annotations::Annotation;
 use crate::consensus::Consensus;
+use crate::entry::ControlCommand;
 use crate::{FailoverRequest, Reply, Response};
 
 impl LeaderService {
@@ -39,6 +41,15 @@ impl LeaderService {
             }
             FailoverRequest::GetHotPages => Response::HotPages(self.hot_pages.clone()),
         })
+    }
+
+    /// Lets the next leader continue the primary's silence.
+    pub(super) fn replicate_primary_silence(&mut self) {
+        let replicated = self.proposer.state.get_annotations().primary_silence;
+        if let Some(silence) = self.election.find_silence_change(replicated) {
+            let annotation = Annotation::PrimarySilence(silence);
+            self.proposer.propose_control(ControlCommand::Annotate(annotation));
+        }
     }
 
     fn handle_node_report(

@@ -165,6 +165,8 @@ impl LeaderService {
             limiter.set_earlier_headroom(headroom_bytes);
         }
         let sessions = SessionTracker::new(consensus, &mut proposer);
+        let silence = proposer.state.get_annotations().primary_silence;
+        let election = Election::new(proposer.state.get_last_fence(), silence);
         let shares = WriterShares::new(now, &proposer.state);
         let empty_log_end = (config.is_imported != Some(true)).then_some(config.start_position);
         let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
@@ -187,7 +189,7 @@ impl LeaderService {
             clients: ClientReports::default(),
             sampled: SampledWarnings::default(),
             sessions,
-            election: Election::default(),
+            election,
             hot_pages: None,
             lease_deadlines: LeaseDeadlines::default(),
             commit_progress: (0, now),
@@ -379,6 +381,7 @@ impl LeaderService {
             self.sessions.handle_tick(now, &mut self.proposer);
             self.election.observe_fence(self.proposer.state.get_last_fence());
             self.election.handle_tick(now);
+            self.replicate_primary_silence();
             for workers in [&mut self.diverged_workers, &mut self.ignored_workers] {
                 workers
                     .remove_absent_workers(now, self.proposer.state.get_shard_map().get_summary());

@@ -121,7 +121,7 @@ impl SessionTracker {
             }
         }
         if let Some(condition) = holder.fence_condition.take() {
-            election.check_condition(condition)?;
+            election.check_condition(condition, proposer.get_log_end())?;
         }
         if !is_exclusive {
             self.close_expired_exclusive_writer(proposer)?;

@@ -401,6 +401,7 @@ impl ComputeNode {
             role: options.role,
             feedback: feedback.subscribe(),
             postmaster_id: postmaster.id,
+            settings_check: Default::default(),
             capacity_settings,
         };
         tasks.spawn(promoter.serve_requests(promotion_listener, nominations));

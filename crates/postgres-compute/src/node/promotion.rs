@@ -19,7 +19,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::directory::DATA_DIRECTORY_NAME;
-use super::promotion_check::{PendingPromotion, prepare_promotion};
+use super::promotion_check::{SettingsCheck, prepare_promotion};
 use super::{NodeContext, Role, durable_files, retry_takeover, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
@@ -55,6 +55,7 @@ pub struct Promoter {
     pub postmaster_id: Pid,
     /// A read node's values, in the control file's order.
     pub capacity_settings: [u32; 5],
+    pub settings_check: SettingsCheck,
 }
 
 type Nomination = (FenceCondition, oneshot::Sender<Result<Position>>);
@@ -93,7 +94,7 @@ impl Promoter {
             tokio::select! {
                 socket = super::listener::accept_connection(&listener) => self.serve_request(socket).await?,
                 Some((condition, sender)) = nominations.recv() => {
-                    let _ = sender.send(self.promote_node(Some(condition), &mut None).await);
+                    let _ = sender.send(self.promote_node(Some(condition)).await);
                 }
             }
             let member = &self.context.member;
@@ -116,13 +117,12 @@ impl Promoter {
 
     /// The checks hold only for the primary that preceded them, so they are repeated for a later one.
     async fn replace_any_primary(&mut self) -> Result<Position> {
-        let mut pending = None;
         loop {
             let condition = match self.context.client.find_fence_condition().await {
                 Ok(condition) => condition,
                 Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
             };
-            match self.promote_node(condition, &mut pending).await {
+            match self.promote_node(condition).await {
                 Err(error)
                     if is_fence_refusal(&error)
                         && self.context.member.get_run().writer.is_none() =>
@@ -134,11 +134,7 @@ impl Promoter {
         }
     }
 
-    async fn promote_node(
-        &mut self,
-        condition: Option<FenceCondition>,
-        pending: &mut Option<PendingPromotion>,
-    ) -> Result<Position> {
+    async fn promote_node(&mut self, mut condition: Option<FenceCondition>) -> Result<Position> {
         match self.role {
             Role::ReadNode => {}
             Role::Primary => refuse!("the node is already the primary"),
@@ -147,10 +143,16 @@ impl Promoter {
         // The takeover may replace files that root has added.
         let owner = self.context.directory_owner.clone();
         run_blocking(move || Ok(owner.transfer_ownership()?)).await?;
-        if let Err(error) = prepare_promotion(&self.context, self.capacity_settings, pending).await
-        {
-            refuse!("the node cannot take over, and has fenced nobody: {error}");
-        }
+        let prepare = async {
+            if let Some(condition) = &mut condition {
+                self.settings_check.restrict_fence(&self.context.client, condition).await?;
+            }
+            prepare_promotion(&self.context, self.capacity_settings).await
+        };
+        let _promotion = match prepare.await {
+            Ok(promotion) => promotion,
+            Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
+        };
         self.context.member.update_run(|run| run.fence_condition = condition);
         let log_end = retry_takeover(&self.context).await?;
         if let Err(error) = self.end_recovery(log_end).await {

@@ -4,11 +4,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
 use surgepage_postgres_preload::message::{
     MISSING_DATABASE_MARKER, MISSING_DATABASE_REASON, PENDING_PROMOTION_PATH,
 };
+use surgepage_protocol::WriterId;
+use surgepage_protocol::control::failover::{FenceCondition, ListNodes, NodeRole};
 use tokio::time::{Instant, timeout_at};
 use walkdir::WalkDir;
 
@@ -23,6 +26,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_FINAL_ROUND_DURATION: Duration = Duration::from_secs(1);
 /// A primary can write faster than the node replays, until it is fenced.
 const MAX_ROUND_COUNT: usize = 5;
+/// A session without a report for this long is that of a stream or of release 0.2.0.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// While this exists, the library ends every pause and delay of replay.
 pub struct PendingPromotion(PathBuf);
@@ -33,32 +38,57 @@ impl Drop for PendingPromotion {
     }
 }
 
-/// Returns once the node, which runs with `capacity_settings`, has caught up. A repeated attempt
-/// passes the same `pending`, so that no record is replayed under other rules between the attempts.
+/// Keeps a fence from replacing a primary whose settings the node has not replayed. PostgreSQL logs
+/// them at the end of its start, after its own fence.
+#[derive(Default)]
+pub struct SettingsCheck {
+    /// The last session to be replaced, and when the node first saw it.
+    predecessor: Option<(WriterId, Instant)>,
+}
+
+impl SettingsCheck {
+    /// Makes `condition` fail after any further WAL, if the session that it names may be starting.
+    pub async fn restrict_fence(
+        &mut self,
+        client: &Client,
+        condition: &mut FenceCondition,
+    ) -> Result<()> {
+        let writer = condition.replaced_writer;
+        self.predecessor.take_if(|(known_writer, _)| *known_writer != writer);
+        let age = self.predecessor.get_or_insert((writer, Instant::now())).1.elapsed();
+        let nodes = client.call_leader(&ListNodes {}).await?.nodes;
+        let holder = nodes.iter().find(|node| node.state.writer == Some(writer));
+        let may_be_starting = match holder.map(|node| node.state.role) {
+            Some(NodeRole::Primary) => false,
+            Some(NodeRole::TakingOver) => true,
+            _ => age < FIRST_REPORT_TIMEOUT,
+        };
+        if may_be_starting {
+            condition.max_log_end = Some(client.get_saved_position().await?);
+        }
+        Ok(())
+    }
+}
+
+/// Returns once the node, which runs with `capacity_settings`, has caught up.
 pub async fn prepare_promotion(
     context: &NodeContext,
     capacity_settings: [u32; 5],
-    pending: &mut Option<PendingPromotion>,
-) -> Result<()> {
+) -> Result<PendingPromotion> {
     check_server(&context.data_directory, capacity_settings)?;
     context.slru_history.restore_before_takeover().await?;
     context.file_inventory.check_files(|_| true).await?;
     let mut target = find_replay_target(context).await?;
-    let path = context.data_directory.join(PENDING_PROMOTION_PATH);
-    if pending.is_none() {
-        *pending = Some(PendingPromotion(path.clone()));
-        std::fs::File::create_new(&path).with_path(&path)?;
-    }
+    let promotion = PendingPromotion(context.data_directory.join(PENDING_PROMOTION_PATH));
+    std::fs::File::create_new(&promotion.0).with_path(&promotion.0)?;
     for _ in 0..MAX_ROUND_COUNT {
         let start_time = Instant::now();
-        wait_for_replay(context, target).await?;
+        wait_for_replay(context, target, capacity_settings).await?;
         if start_time.elapsed() < MAX_FINAL_ROUND_DURATION {
             break;
         }
         target = find_replay_target(context).await?;
     }
-    // The fence can arrive after the start of a primary with higher settings than this check sees.
-    std::fs::write(&path, "caught up").with_path(&path)?;
     check_server(&context.data_directory, capacity_settings)?;
     check_databases(&context.data_directory)?;
     if context.store.check_stream_end(context.client.get_saved_position().await?).await? {
@@ -68,7 +98,7 @@ pub async fn prepare_promotion(
              that server's configuration, run `surgepage postgres end-stream --accept-loss`"
         );
     }
-    Ok(())
+    Ok(promotion)
 }
 
 async fn find_replay_target(context: &NodeContext) -> Result<Position> {
@@ -77,10 +107,15 @@ async fn find_replay_target(context: &NodeContext) -> Result<Position> {
 }
 
 /// Only a new heartbeat counts, which shows that the server still runs.
-async fn wait_for_replay(context: &NodeContext, target: Position) -> Result<()> {
+async fn wait_for_replay(
+    context: &NodeContext,
+    target: Position,
+    capacity_settings: [u32; 5],
+) -> Result<()> {
     let mut heartbeats = context.heartbeat.subscribe();
     let (mut replayed, mut progress_time) = (heartbeats.borrow().replayed, Instant::now());
     while timeout_at(progress_time + STALL_TIMEOUT, heartbeats.changed()).await.is_ok() {
+        check_capacity(&context.data_directory, capacity_settings)?;
         match heartbeats.borrow().replayed {
             position if position >= target => return Ok(()),
             position if position > replayed => {

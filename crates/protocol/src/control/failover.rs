@@ -52,12 +52,15 @@ pub struct FenceCondition {
     pub replaced_writer: WriterId,
     /// The leader still nominates the node with this [`NodeReport::id`].
     pub nominee: Option<u64>,
+    /// The log ends no later than this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_log_end: Option<Position>,
 }
 
 impl FenceCondition {
     /// Creates the condition of a takeover without an election.
     pub fn new(replaced_writer: WriterId) -> Self {
-        Self { replaced_writer, nominee: None }
+        Self { replaced_writer, nominee: None, max_log_end: None }
     }
 }
 
@@ -114,6 +117,10 @@ pub struct NodeState {
     pub position: Position,
     /// For how long its database has not answered, although the node runs.
     pub hang_duration: Duration,
+    /// For how long no page server has answered it. Only a candidate measures this.
+    pub storage_silence: Duration,
+    /// For how long page servers had answered it without a gap, before that silence.
+    pub storage_uptime: Duration,
     /// The exclusive session that it holds.
     pub writer: Option<WriterId>,
     /// Present if it takes part in elections.

@@ -119,7 +119,7 @@ async fn check_shards_loaded(
             maps.extend(client.call_worker(worker, &GetStoredShardMap {}).await?);
         }
     }
-    let newest_map = maps.iter().max_by_key(|map| (map.epoch, map.version));
+    let newest_map = maps.iter().max_by_key(|map| map.version);
     anyhow::ensure!(
         newest_map.is_some_and(|map| has_every_shard(&servers, map, start)),
         "the running page servers lack a complete copy of every shard, so a new archive would miss \

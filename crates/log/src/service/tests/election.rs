@@ -76,8 +76,9 @@ impl Scenario {
     }
 
     fn is_fence_accepted(&self, id: u64) -> bool {
-        let replaced_writer = self.election.tenure.fence.writer;
-        self.election.check_condition(FenceCondition { replaced_writer, nominee: Some(id) }).is_ok()
+        let condition = FenceCondition::new(self.election.tenure.fence.writer);
+        let condition = FenceCondition { nominee: Some(id), ..condition };
+        self.election.check_condition(condition, LOG_END).is_ok()
     }
 }
 
@@ -169,4 +170,71 @@ fn switchover_expires_and_applies_only_to_the_session_that_it_names() {
     scenario.promote_node(2);
     scenario.election.start_switchover(&request).unwrap();
     assert_eq!(scenario.wait_for_nominees(FAILOVER_AFTER), None);
+}
+
+#[test]
+fn new_leader_continues_a_silence_but_waits_for_one_report() {
+    for (is_primary_alive, expected) in [(false, Some((vec![2], 0))), (true, None)] {
+        let mut scenario = Scenario::start();
+        let report = scenario.reports.remove(&1).unwrap();
+        assert_eq!(scenario.wait_for_nominees(FAILOVER_AFTER - 2 * REPORT_INTERVAL), None);
+        let silence = scenario.election.find_silence_change(PrimarySilence::default()).unwrap();
+        scenario.election = Election::new(scenario.election.tenure.fence, silence);
+        assert_eq!(scenario.wait_for_nominees(Duration::from_secs(1)), None);
+        if is_primary_alive {
+            scenario.election.handle_report(report, LOG_END).unwrap();
+            let change = scenario.election.find_silence_change(silence);
+            assert_eq!(change, Some(PrimarySilence::default()));
+        }
+        let nominees = scenario.wait_for_nominees(FAILOVER_AFTER - 2 * REPORT_INTERVAL);
+        assert_eq!(nominees, expected);
+    }
+}
+
+#[test]
+fn primary_without_page_servers_is_replaced_only_by_a_node_that_has_long_had_them() {
+    // The seconds of the primary's silence, and of the silence and the uptime of node 3.
+    for (seconds, expected) in
+        [([4, 0, 60], true), ([2, 0, 60], false), ([9, 8, 60], false), ([9, 0, 1], false)]
+    {
+        let mut scenario = Scenario::start();
+        let [primary_silence, silence, uptime] = seconds.map(Duration::from_secs);
+        for id in [1, 2] {
+            let state = scenario.get_state(id);
+            (state.storage_silence, state.storage_uptime) = (primary_silence, STABLE_DURATION);
+        }
+        let state = scenario.get_state(3);
+        (state.storage_silence, state.storage_uptime) = (silence, uptime);
+        let nominees = scenario.wait_for_nominees(FAILOVER_AFTER);
+        assert_eq!(nominees, expected.then(|| (vec![3], 0)), "{seconds:?}");
+        assert_eq!(scenario.is_fence_accepted(3), expected);
+    }
+}
+
+#[test]
+fn node_that_hangs_after_its_fence_is_replaced_and_its_successor_gets_longer() {
+    let mut scenario = Scenario::start();
+    scenario.reports.remove(&1);
+    for (id, other_id, expected_seconds) in [(2, 3, 63), (3, 2, 123)] {
+        scenario.promote_node(id);
+        scenario.get_state(id).role = NodeRole::TakingOver;
+        let state = scenario.get_state(other_id);
+        (state.role, state.writer) = (NodeRole::ReadNode, None);
+        for _ in 0..4 {
+            assert_eq!(scenario.wait_for_nominees(TAKEOVER_TIMEOUT / 2), None);
+            scenario.get_state(id).position.0 += 1;
+        }
+        let nominees = scenario.wait_for_nominees(Duration::MAX);
+        assert_eq!(nominees, Some((vec![other_id], expected_seconds)));
+    }
+}
+
+#[test]
+fn fence_is_refused_after_its_max_log_end() {
+    let election = Scenario::start().election;
+    let condition =
+        FenceCondition { max_log_end: Some(LOG_END), ..FenceCondition::new(WriterId(1)) };
+    assert_eq!(election.check_condition(condition, LOG_END), Ok(()));
+    let result = election.check_condition(condition, LOG_END + 1);
+    assert!(matches!(result, Err(ServiceError::Fenced { .. })), "{result:?}");
 }

@@ -81,13 +81,9 @@ fn is_successor_nominated(term_duration: Duration) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: changes of the leader prevent a failover")]
 fn successor_is_nominated_although_the_leader_changes_every_2_seconds() {
     assert!(is_successor_nominated(Duration::from_secs(5)));
-    assert!(
-        is_successor_nominated(Duration::from_secs(2)),
-        "known issue: changes of the leader prevent a failover"
-    );
+    assert!(is_successor_nominated(Duration::from_secs(2)));
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Notices that PostgreSQL hangs under a running agent, and that a primary is cut off from the log.
+//! Notices that PostgreSQL hangs under a running agent, and that a node is cut off from the log or
+//! from the page servers.
 
 use std::fs::{self, File};
 use std::io;
@@ -25,6 +26,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 /// Each probe costs PostgreSQL a process.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const STORAGE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A longer silence of the page servers ends their uptime.
+const STORAGE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// PostgreSQL answers this before it authenticates, and logs no error if the connection then ends.
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 
@@ -39,6 +43,21 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
             }
             has_probe_answer.store(true, Relaxed);
         }
+    };
+    let send_storage_probes = async {
+        let client = context.client.with_timeout(STORAGE_PROBE_TIMEOUT);
+        while context.member.failover.is_some() {
+            if client.probe_page_servers().await {
+                context.member.update_run(|run| {
+                    let gap = std::mem::take(&mut run.storage_silence);
+                    let is_continuous = gap <= STORAGE_PROBE_TIMEOUT;
+                    run.storage_uptime =
+                        if is_continuous { run.storage_uptime + gap } else { Duration::ZERO };
+                });
+            }
+            sleep(STORAGE_PROBE_INTERVAL).await;
+        }
+        std::future::pending().await
     };
     let sample_progress = async {
         let (mut progress_age, mut probe_age) = (Duration::ZERO, Duration::ZERO);
@@ -58,7 +77,10 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
             }
             let hang_duration = (progress_age.saturating_sub(HEARTBEAT_INTERVAL))
                 .max(probe_age.saturating_sub(PROBE_INTERVAL));
-            context.member.update_run(|run| run.hang_duration = hang_duration);
+            context.member.update_run(|run| {
+                run.hang_duration = hang_duration;
+                run.storage_silence += context.member.failover.map_or(Duration::ZERO, |_| step);
+            });
             let run = context.member.get_run();
             if let Some((deadline, postmaster_id)) = run.serving_deadline.zip(run.postmaster_id)
                 && deadline <= Instant::now()
@@ -73,6 +95,7 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
     };
     tokio::select! {
         result = send_probes => result,
+        result = send_storage_probes => result,
         result = sample_progress => result,
     }
 }

@@ -75,6 +75,8 @@ pub(in crate::node) struct Run {
     /// Until then, no other node has replaced it for its silence.
     pub serving_deadline: Option<Instant>,
     pub hang_duration: Duration,
+    pub storage_silence: Duration,
+    pub storage_uptime: Duration,
 }
 
 /// What a node's metrics show.
@@ -264,6 +266,8 @@ impl Member {
             role: run.find_role(),
             position: run.find_position().unwrap_or_default(),
             hang_duration: run.hang_duration,
+            storage_silence: run.storage_silence,
+            storage_uptime: run.storage_uptime,
             writer: run.writer,
             candidacy,
         };

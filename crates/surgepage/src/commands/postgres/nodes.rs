@@ -63,6 +63,9 @@ fn create_row(NodeEntry { state, lag_bytes, is_successor }: NodeEntry) -> Row {
     };
     let hang_seconds = Some(state.hang_duration.as_secs()).filter(|seconds| *seconds > 0);
     let hang = hang_seconds.map(|seconds| format!("PostgreSQL has not answered for {seconds} s"));
+    let silent_seconds = Some(state.storage_silence.as_secs()).filter(|seconds| *seconds > 1);
+    let hang = hang
+        .or(silent_seconds.map(|seconds| format!("no page server has answered for {seconds} s")));
     Row {
         name: state.name,
         role: state.role.get_name(),

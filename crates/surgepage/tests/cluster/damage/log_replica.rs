@@ -10,7 +10,7 @@ use surgepage_client::SavedBatch;
 use surgepage_local_cluster::{LocalClusterError, NodeId};
 use surgepage_log_server::get_mark_path;
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::control::log::ReplicaStatus;
+use surgepage_protocol::control::log::{DiskTrust, ReplicaStatus};
 
 use super::backup::ClusterBackup;
 use super::{Damage, Outcome, Row, Scenario, check_damage_table};
@@ -243,7 +243,14 @@ async fn log_gives_no_position_after_every_replica_lost_its_newest_segment() {
         cluster.wait_for_status(id, "answers", |_| true).await;
     }
     let result = client.with_timeout(Duration::from_secs(5)).get_saved_position().await;
-    assert!(result.is_err(), "the archive does not show the end of the saved log: {result:?}");
+    assert!(result.as_ref().is_err_and(|error| error.is_retryable()), "{result:?}");
+    // The archive does not show the end of the saved log, so only an operator can continue.
+    for id in cluster.list_replicas() {
+        let status = cluster.wait_for_status(id, "answers", |_| true).await;
+        assert_eq!((status.leader, status.disk_trust), (None, DiskTrust::Stale), "{status:?}");
+    }
+    cluster.run_command(&["status"]).expect_error(1, "no_leader");
+    cluster.run_command(&["log", "force-recover"]).expect_error(1, "surgepage restore");
 }
 
 async fn start_accepting_loss(scenario: &LogReplicaScenario) -> tokio::process::Child {

@@ -180,72 +180,70 @@ fn promotion_repeats_a_takeover_that_fails_after_its_fence() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn stalled_promotion_replaces_a_primary_with_higher_capacity_settings() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
-    let _old_primary = database.start_node(&[])?;
-    let delay = std::time::Duration::from_secs(3600);
-    let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
-    let directory = node.endpoint.socket_directory.clone();
-    let promotion = database.runtime.spawn(async move { request_promotion(&directory).await });
-    wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
-    let primary =
-        database.start_node(&["-cmax_connections=200", "-cmax_locks_per_transaction=99"])?;
-    primary.endpoint.run_sql("create table t as select 1")?;
-    node.end_fence_delay();
-    database.runtime.block_on(promotion)??;
-    node.endpoint.run_sql("insert into t values (2)")?;
-    assert_eq!(database.start_node(&["--read-node"])?.endpoint.run_sql("table t")?, "1\n2");
+/// Requires that `node` has refused its promotion because of `setting`, and still answers.
+fn check_capacity_refusal(
+    node: &NodeProcess,
+    result: Result<impl std::fmt::Debug, impl std::fmt::Display>,
+    setting: &str,
+) -> Result<()> {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(&format!("has fenced nobody: {setting} is ")), "{message}");
+    assert_eq!(node.endpoint.run_sql("select pg_is_in_recovery()")?, "t");
     Ok(())
 }
 
 #[test]
-fn stalled_promotion_spares_a_primary_that_uses_its_higher_capacity() -> Result<()> {
+fn stalled_promotion_spares_a_later_primary_with_higher_capacity() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let _old_primary = database.start_node(&[])?;
-    let delay = std::time::Duration::from_secs(3600);
-    let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
-    assert_eq!(node.endpoint.run_sql("show max_prepared_transactions")?, "0");
-    let directory = node.endpoint.socket_directory.clone();
-    let promotion = database.runtime.spawn(async move { request_promotion(&directory).await });
-    wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
-    let primary = database.start_node(&["-cmax_prepared_transactions=1"])?;
-    primary.endpoint.run_sql("begin; create table t (); prepare transaction 'p'")?;
-    node.end_fence_delay();
-    assert!(database.runtime.block_on(promotion)?.is_err());
-    assert_eq!(primary.endpoint.run_sql("commit prepared 'p'; select count(*) from t")?, "0");
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "known issue: a stalled promotion leaves no primary")]
-fn stalled_promotion_spares_a_primary_that_logs_its_higher_capacity_late() {
-    let run_scenario = || -> Result<bool> {
-        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
-        let _old_primary = database.start_node(&[])?;
+    for (setting, statements) in [
+        ("max_connections", ["begin; create table a (); commit", "drop table a"]),
+        (
+            "max_prepared_transactions",
+            ["begin; create table b (); prepare transaction 'p'", "commit prepared 'p'"],
+        ),
+    ] {
         let delay = std::time::Duration::from_secs(3600);
         let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
-        let primary = database.start_node(&["--read-node", "-cmax_prepared_transactions=1"])?;
-        let start_promotion = |node: &NodeProcess| {
-            let directory = node.endpoint.socket_directory.clone();
-            database.runtime.spawn(async move { request_promotion(&directory).await })
-        };
-        let text = fs::read_to_string(primary.get_data_directory().join("postmaster.pid"))?;
-        let postmaster_id = Pid::from_raw(text.lines().next().unwrap_or_default().parse()?);
-        kill(postmaster_id, Signal::SIGSTOP)?;
-        let first_promotion = start_promotion(&primary);
-        let signal_path = primary.get_data_directory().join("promote");
-        let has_fenced = wait_until("the primary has fenced", || Ok(signal_path.exists()));
-        let stalled_promotion = start_promotion(&node);
-        let is_requested =
-            wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0));
-        kill(postmaster_id, Signal::SIGCONT)?;
-        has_fenced.and(is_requested)?;
-        database.runtime.block_on(first_promotion)??;
-        primary.endpoint.run_sql("begin; create table t (); prepare transaction 'p'")?;
+        let directory = node.endpoint.socket_directory.clone();
+        let promotion = database.runtime.spawn(async move { request_promotion(&directory).await });
+        wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0))?;
+        let primary = database.start_node(&[&format!("-c{setting}=200")])?;
+        primary.endpoint.run_sql(statements[0])?;
         node.end_fence_delay();
-        Ok(database.runtime.block_on(stalled_promotion)?.is_ok()
-            || primary.endpoint.run_sql("commit prepared 'p'").is_ok())
+        check_capacity_refusal(&node, database.runtime.block_on(promotion)?, setting)?;
+        primary.endpoint.run_sql(statements[1])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn stalled_promotion_spares_a_primary_that_logs_its_higher_capacity_late() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let _old_primary = database.start_node(&[])?;
+    let delay = std::time::Duration::from_secs(3600);
+    let node = ProxiedNode::start_with_fence_delay(&database, &["--read-node"], delay)?;
+    let primary = database.start_node(&["--read-node", "-cmax_prepared_transactions=1"])?;
+    let start_promotion = |node: &NodeProcess| {
+        let directory = node.endpoint.socket_directory.clone();
+        database.runtime.spawn(async move { request_promotion(&directory).await })
     };
-    assert!(run_scenario().unwrap(), "known issue: a stalled promotion leaves no primary");
+    let text = fs::read_to_string(primary.get_data_directory().join("postmaster.pid"))?;
+    let postmaster_id = Pid::from_raw(text.lines().next().unwrap_or_default().parse()?);
+    kill(postmaster_id, Signal::SIGSTOP)?;
+    let first_promotion = start_promotion(&primary);
+    let signal_path = primary.get_data_directory().join("promote");
+    let has_fenced = wait_until("the primary has fenced", || Ok(signal_path.exists()));
+    let stalled_promotion = start_promotion(&node);
+    let is_requested =
+        wait_until("the fence is requested", || Ok(node.count_requested_sessions() > 0));
+    kill(postmaster_id, Signal::SIGCONT)?;
+    has_fenced.and(is_requested)?;
+    database.runtime.block_on(first_promotion)??;
+    primary.endpoint.run_sql("begin; create table t (); prepare transaction 'p'")?;
+    node.end_fence_delay();
+    let result = database.runtime.block_on(stalled_promotion)?;
+    check_capacity_refusal(&node, result, "max_prepared_transactions")?;
+    primary.endpoint.run_sql("commit prepared 'p'")?;
+    Ok(())
 }
