@@ -99,7 +99,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A subscription that every replica refused never failed](client/bug-subscribe-before-start-position.md)
 - [A subscription was fenced after a leader change](client/bug-subscription-fenced-after-leader-change.md)
 - [A subscription never opened while round trips took a second](client/bug-t11rec-subscription-times-out-on-long-round-trips.md)
-- [Open: a replica that is down during a claim lists former addresses](client/bug-t13log-replica-down-during-claim-misleads-clients.md)
+- [A replica that was down during a claim listed former addresses](client/bug-t13log-replica-down-during-claim-misleads-clients.md)
 - [An ended lease of 0.1.0 is "never granted"](client/bug-t1ops-old-lease-renewal-invalid.md)
 - [After an upgrade, another batch with a saved sequence number was acknowledged](client/bug-t3rec-resend-after-upgrade-acknowledged.md)
 - [`get_file_size` kept waiting for silent copies after their shard had moved](client/bug-t7rec-file-size-waits-for-silent-copy.md)
@@ -114,7 +114,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`archive claim` dropped the unarchived log of stopped replicas](log/bug-claim-drops-log-of-stopped-replicas.md)
 - [`archive claim` lost an append that the old cluster acknowledged during the claim](log/bug-claim-loses-append-after-its-check.md)
 - [`archive claim` missed log of the old replicas](log/bug-claim-misses-old-log.md)
-- [`archive claim` takes a replica's former directory for its log (open)](log/bug-claim-trusts-outdated-directory.md)
+- [`archive claim` took a replica's former directory for its log](log/bug-claim-trusts-outdated-directory.md)
 - [A clone of the only replica took the archive](log/bug-clone-of-only-replica-takes-archive.md)
 - [A compact custom format's batch skipped the index check](log/bug-compact-batch-skips-index-check.md)
 - [A restart skipped a new epoch's wait for leases](log/bug-core-epoch-gate-restart.md)
@@ -127,6 +127,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [An empty replica of a copy served during an outage of the archive](log/bug-empty-replica-of-copy-serves-in-outage.md)
 - [Fenced replicas served again if the archive's new path was not mounted](log/bug-fenced-replicas-serve-with-unmounted-new-url.md)
 - [A follower under `no_archive` trimmed at the word of a leader with an archive](log/bug-follower-trims-without-an-archive.md)
+- [A forced recovery counted disks that its own log made stale](log/bug-forced-recovery-counts-superseded-proofs.md)
 - [Two older disks lose a saved record](log/bug-history-known-2-two-older-disks.md)
 - [A truncation hung behind refused appends](log/bug-history-known-8-truncation-behind-refused-appends.md)
 - [Small batches with truncations hung after 256 KiB in total](log/bug-history-truncation-reserve-exhausted.md)
@@ -173,8 +174,8 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A clone took the archive once one of its replicas started empty](log/bug-t10log-clone-with-empty-replica-takes-archive.md)
 - [After an announced move, a majority that moved at once served without a claim](log/bug-t10log-two-moved-replicas-after-earlier-move.md)
 - [Subscribers on a slow link reset each other](log/bug-t11rec-slow-subscribers-reset-each-other.md)
-- [Open: a claim by a log that is trimmed past the archive's end compares nothing](log/bug-t13log-claim-skips-trimmed-log.md)
-- [Open: restarted page servers accept the move of a paused only replica](log/bug-t13log-restarted-servers-accept-move-of-paused-replica.md)
+- [A claim by a log that was trimmed past the archive's end compared nothing](log/bug-t13log-claim-skips-trimmed-log.md)
+- [Restarted page servers accepted the move of a paused only replica](log/bug-t13log-restarted-servers-accept-move-of-paused-replica.md)
 - [Batches with a truncation passed memory pushback until the index was full](log/bug-t2log-exempt-batches-exhaust-memory.md)
 - [Slow subscribers made a fast one fail](log/bug-t2log-slow-subscribers-fail-others.md)
 - [After a leader change, full page servers never reached a saved truncation](log/bug-t2log-truncation-stuck-after-leader-change.md)
@@ -241,6 +242,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A long restore of a running cluster failed](postgres/bug-backup-postgres-restore-loses-chunks.md)
 - [A cancel during the save of a slot consumed its rows](postgres/bug-cancelled-get-changes-consumes-rows.md)
 - [A commit logged a page of a relation that it had not locked](postgres/bug-commit-logs-page-without-lock.md)
+- [A branch or a restore used the slots of its source's subscriptions](postgres/bug-copy-uses-slots-of-its-source.md)
 - [WAL with a zeroed record is saved](postgres/bug-core-wal-zeros-accepted.md)
 - [`CREATE DATABASE` corrupted a GIN index of over 46 MiB](postgres/bug-create-database-corrupts-gin-page.md)
 - [`end-stream` deleted the state of a node that then opened](postgres/bug-end-stream-deletes-stalled-state.md)

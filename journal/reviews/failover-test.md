@@ -47,4 +47,3 @@ was closed was still committing, so the `DELETE` of the next did not see its row
 
 - A node's resident memory grew from 48 MB to 119 MB over eight restarts inside its process. Descriptors and threads stayed constant after the first two.
 - `switchover` to a primary that has just been paused reports success, because that node still holds the session.
-- A node that hangs between its fence and the start of PostgreSQL reports no hang, so by the code nothing replaces it. This was not run.

@@ -8,8 +8,6 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Bug | Cause | What a fix needs |
 |---|---|---|
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
-| A stalled promotion | The fence names the session that it replaces, which can log higher settings after the check. | The settings in the session's record, or a fence that names a position. |
-| No failover under frequent changes of the leader | The primary's silence lasts for one term. | Replicating it, as for a session with an idle timeout. |
 | A missing owner of 0.2.0 | The first claim takes an old recovery for a new one, and hides the later segments without an origin. | Evidence that the epoch has uploaded before, such as log that it has trimmed. |
 | The other known issues with a test | Their rows give it. | No fix was attempted. |
 | History that does not fit | A server must hold every page that changed within `history`. | That history on disk. |

@@ -10,14 +10,14 @@ successor, nothing listed the nodes, and a promoted node began with an empty cac
 | An outside coordinator, as Patroni has | Not built. The log already has a leader, a fence and every commit. |
 | Each node polls the primary's idle time, waits by its priority, and fences | Not built. A deposed leader's idle time can be arbitrarily wrong, nodes cannot compare their lag, and a backoff after crashes needs shared state. |
 | The nodes' table as replicated state | Not built. 48 nodes would write 480 entries a second, and a successor leader would still have to measure silence anew. |
-| The leader nominates from reports in memory, and checks the nomination again at the fence | Chosen. Nothing new is replicated. Losing the table delays a takeover, and cannot cause one. |
+| The leader nominates from reports in memory, and checks the nomination again at the fence | Chosen. Losing the table delays a takeover, and cannot cause one. |
 
 ## Design
 
 - **The fence names the session that it replaces.** Every exclusive open does so, and one that must always succeed repeats with the current session. A nominee's
   fence also needs its nomination to hold at that leader, at that moment. So a deposed leader's nomination, or a primary that has returned, fences nothing.
 - **Silence is measured on a clock that advances by at most 200 ms a tick and starts with the term.** A pause of the leader, or time without one, is nobody's silence.
-  The cost is that a leader change during the 3 s starts them again.
+  A long silence [passes to the next leader](#silence-across-leaders).
 - **A sign of life** is an append, or a report that PostgreSQL answers. Renewals count only for a holder that sends no reports, such as a stream.
 - **A hang** is a postmaster that answers no `SSLRequest`, or neither a heartbeat nor a flush in progress. The heartbeat alone would be wrong, because it flushes WAL and
   so waits under pushback. A startup packet would log an error each second for lack of a role.
@@ -89,13 +89,44 @@ successor, but not the last tenth. The kept cache was not measured without the l
 | No false failover in 30 minutes | 165 s of 64 clients, a write cap of 10 kB/s in every other period, and 23 kills of the log's leader | None |
 | Ten minutes of a silent archive | 5 minutes: 496 rounds of `CREATE TABLE`, two checkpoints, `DROP TABLE` and logical decoding | Median 0.10 s, longest 0.49 s |
 
-## Not done
+## Silence across leaders
 
-- A primary that reaches the log but not the page servers, or not its clients, is not replaced.
-- A leader that changes at least every 3 s prevents a failover, and each change forgets the count of crashes.
+A leader that changed at least every 3 s prevented every failover.
 
-## A repeated promotion
+| Option | Result |
+|---|---|
+| Candidates repeat the last silence that a leader told them | Rejected. A candidate that was cut off would repeat a silence that has long ended. |
+| **The leader replicates a silence of 1.2 s or more, in steps of 250 ms, while a successor waits** | Chosen. A healthy primary causes no entry. |
 
-A manual promotion whose fence is refused repeats its checks. The first version removed the file that marks a pending promotion between the attempts.
-A newer primary's higher settings were then lowered if replay met them inside an attempt, and refused if it met them in the gap, which failed
-`stalled_promotion_replaces_a_primary_with_higher_capacity_settings` once on a loaded machine. The file now stays until the last attempt ends.
+The entry that ends a silence can be lost with its leader. So a new leader always waits 1.2 s itself, in which every running node reports. Terms that are shorter still prevent a failover, and each
+change forgets the count of crashes.
+
+## A primary without page servers
+
+Each candidate asks four random page servers for their view of the log every 250 ms, and reports its silence and the uptime before it. A candidate may replace the primary once it has had answers for
+`--failover-after` during the primary's silence.
+
+| Option | Result |
+|---|---|
+| The primary reports failed reads as a hang | Rejected. An outage of the page servers would pass the role from node to node, and an idle primary would notice nothing. |
+| Each node reads a page of a rotating shard | Rejected. With one shard down, the nodes would find it at different times, and the first would be replaced. |
+| A flag instead of the two durations | Rejected. The nodes notice the start and the end of a general outage up to a second apart. |
+
+A primary that reaches only some page servers, or not its clients, is therefore not replaced.
+
+## A takeover that hangs after its fence
+
+Its reports counted as signs of life for ever. They now count for 60 s after its position last changed. The restore of large unlogged tables shows no progress, and would take every node that long,
+so the timeout doubles with each consecutive takeover that has not opened.
+
+## A promotion and the settings of its predecessor
+
+A standby cannot replay a primary with higher capacity settings, and a primary logs them only at the end of its start. A fence that was delayed could so replace a primary that the node could not follow.
+
+| Option | Result |
+|---|---|
+| The node lowers the settings in WAL that arrives after its check | Built first, and removed. The node still exited if the primary used its capacity. A model's review of the repeated attempt found that the lowered values also passed that attempt's check, so the node could still fence and then exit. |
+| The session's record holds the settings, and the leader compares them | Rejected. A primary that dies before it logs them would block every node with lower ones, and nothing would make those restart. |
+| **While the predecessor may be starting, the fence names the log's end** | Chosen. Any later WAL refuses the fence, and the checks are repeated. A predecessor that reports itself as the primary has logged its settings. |
+
+A pending promotion no longer ends PostgreSQL's pause at higher settings, which made it exit. It is refused with the setting's name, and both nodes keep running.

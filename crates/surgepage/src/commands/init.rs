@@ -182,7 +182,6 @@ impl Arguments {
                 metrics_address: Some(addresses.allocate_metrics_address(self.get_network(host))),
                 address,
                 data_directory: get_directory(NodeId::LogReplica(id)),
-                ..LogReplicaConfig::default()
             });
         }
         for (id, text) in (0..).map(ServerId).zip(&self.page_servers) {

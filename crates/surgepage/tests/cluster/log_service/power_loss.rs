@@ -127,12 +127,16 @@ async fn false_statement_stops_the_log_once_the_lost_replica_returns() {
     let cluster = LogCluster::start().await;
     append_text(&cluster, b"first").await;
     let get_copy_path = |id| cluster.get_data_directory(id).with_extension("copy");
-    for id in SURVIVORS {
-        cluster.kill_replica(id);
-        copy_path(&cluster.get_data_directory(id), &get_copy_path(id));
-    }
+    // An election after the copies would give the lost replica other evidence.
+    let [_, followers @ ..] = cluster.find_roles::<3>().await;
+    let nodes = Vec::from_iter(cluster.list_replicas().into_iter().map(NodeId::LogReplica));
+    nodes.iter().for_each(|node| cluster.pause(*node));
+    SURVIVORS
+        .into_iter()
+        .for_each(|id| copy_path(&cluster.get_data_directory(id), &get_copy_path(id)));
+    nodes.iter().for_each(|node| cluster.resume(*node));
     // Every commit now needs the lost replica's disk.
-    cluster.start_replica(SURVIVORS[0]);
+    cluster.kill_replica(followers.into_iter().find(|id| *id != LOST).unwrap());
     append_text(&cluster, b"lost").await;
     append_text(&cluster, b"lost, and after the commit of the previous batch").await;
     let dump = ["log", "dump", "--offline-replica=2", "--json"];
