@@ -12,7 +12,7 @@ use crate::demand::Demand;
 const RUN_BYTES_PER_HISTORY_BYTE: f64 = 3.5;
 
 /// The size of the journal for each byte of the memory limit.
-const JOURNAL_BYTES_PER_MEMORY_BYTE: f64 = 0.75;
+const JOURNAL_BYTES_PER_MEMORY_BYTE: f64 = 1.4;
 
 /// Estimates the largest size of each file, summed over all workers.
 pub(crate) fn estimate_file_bytes(

@@ -29,6 +29,9 @@ const PAGE_COUNT: u32 = 1_830_000;
 const SHARD_COUNT: u32 = 16;
 const MEMORY_LIMIT_BYTES: u64 = 140_000_000;
 
+/// The files are written to these lengths first, because growth costs a file in memory its page faults.
+const FILE_MEBIBYTES: [u64; StoreFile::ALL.len()] = [0, 2000, 400, 400];
+
 const TICKS_PER_SECOND: u64 = 2000;
 const RECORDS_PER_TICK: u16 = 1346;
 const READS_PER_TICK: usize = 4;
@@ -109,7 +112,7 @@ impl Driver {
         });
         Self {
             store,
-            files: std::array::from_fn(|_| tempfile::tempfile().unwrap()),
+            files: FILE_MEBIBYTES.map(create_file),
             generator: generator.unwrap(),
             entries: Vec::new(),
             request_counts: [0; 3],
@@ -208,6 +211,12 @@ impl Driver {
             }
         }
     }
+}
+
+fn create_file(mebibyte_count: u64) -> File {
+    let (file, zeros) = (tempfile::tempfile().unwrap(), vec![0; 1 << 20]);
+    (0..mebibyte_count).for_each(|index| file.write_all_at(&zeros, index << 20).unwrap());
+    file
 }
 
 fn find_own_page(block: u32) -> Option<PageId> {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use arrayvec::ArrayVec;
 use surgepage_format::{MAX_PAGE_RECORD_BYTES, PAGE_SIZE, PageId, Position, RedoError, Truncation};
 use surgepage_protocol::DecodeError;
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -12,6 +13,7 @@ use crate::catalog::{Catalog, Ordinal, QueueState, SizeChange, Update, Version};
 use crate::location::Content;
 use crate::memory::{Admission, MAX_BUFFER_BYTES};
 use crate::pages::Pages;
+use crate::prefetch::MAX_BATCH_PAGES;
 use crate::record::Record;
 use crate::storage::{ImageLifetime, RunLifetime, Storage};
 
@@ -23,9 +25,6 @@ pub(crate) const MIN_FILLING_BUFFER_BYTES: usize = PAGE_SIZE / 2;
 
 /// Under a lease, this many retained record bytes allow one spare image slot.
 const HELD_BYTES_PER_SPARE_SLOT: u64 = 5 * PAGE_SIZE as u64 / 4;
-
-/// The records whose pages are looked up together.
-const BATCH_RECORDS: usize = 64;
 
 pub(crate) struct Ingest {
     pub shard_set_digest: u64,
@@ -64,17 +63,17 @@ impl Ingest {
         self.has_unwritten_images &= pages.storage.has_unwritten_images();
         let mut entries = frame.entries;
         let mut record_index = 0;
-        let mut ordinals = [None; BATCH_RECORDS];
+        let mut ordinals = [None; MAX_BATCH_PAGES];
         // The position of the last entry that was not a drop of whole files.
         let mut changed_position = frame.header.start;
         while !entries.is_empty() {
             match decode_entry(&mut entries).expect("the frame was validated") {
                 (position, Change::Record(page_id, payload)) => {
-                    if record_index % BATCH_RECORDS == 0 {
+                    if record_index % MAX_BATCH_PAGES == 0 {
                         pages.shrink_cache();
                         look_up_pages(pages, &self.page_ids[record_index..], &mut ordinals);
                     }
-                    let ordinal = ordinals[record_index % BATCH_RECORDS]
+                    let ordinal = ordinals[record_index % MAX_BATCH_PAGES]
                         .unwrap_or_else(|| pages.find_or_add_page(page_id));
                     record_index += 1;
                     changed_position = position;
@@ -219,11 +218,16 @@ impl Ingest {
 fn look_up_pages(
     pages: &Pages,
     page_ids: &[PageId],
-    ordinals: &mut [Option<Ordinal>; BATCH_RECORDS],
+    ordinals: &mut [Option<Ordinal>; MAX_BATCH_PAGES],
 ) {
-    let ordinals = &mut ordinals[..page_ids.len().min(BATCH_RECORDS)];
-    pages.directory.find_pages(page_ids, ordinals);
-    pages.catalog.prefetch_buffer_ends(ordinals.iter().flatten().copied());
+    let page_ids = &page_ids[..page_ids.len().min(MAX_BATCH_PAGES)];
+    let (mut found_ordinals, mut index) = (ArrayVec::<_, MAX_BATCH_PAGES>::new(), 0);
+    pages.directory.find_pages(page_ids.iter().copied(), |ordinal| {
+        ordinals[index] = ordinal;
+        index += 1;
+        ordinal.inspect(|ordinal| found_ordinals.push(*ordinal));
+    });
+    pages.catalog.prefetch_buffer_ends(&found_ordinals);
 }
 
 /// Caches the latest image of a page that changes before that image is on disk, which spares its

@@ -19,7 +19,7 @@ use crate::memory::{Admission, PageCache};
 use crate::prefetch::prefetch_bytes;
 use crate::record::{get_first_position, split_records, sum_cost_nanos};
 use crate::slot_owners::SlotOwners;
-use crate::storage::{ImageLifetime, Manifest, RunLifetime, Storage};
+use crate::storage::{AlignedBuffer, ImageLifetime, Manifest, RunLifetime, Storage};
 use crate::{ShardState, StoreConfig, StoreCounters, StorePolicy};
 
 /// Which of a buffer's earlier runs a flush writes again, so that a read needs fewer runs.
@@ -111,15 +111,16 @@ impl Pages {
     }
 
     /// Journals `update` and applies it.
-    #[inline]
     pub fn update_catalog(&mut self, update: Update) {
         self.storage.journal.append_update(&update, &mut self.storage.io);
         self.catalog.apply_update(update);
     }
 
-    #[inline]
+    /// The same for a page. Inlining leaves only the code of the caller's variant of `change`.
+    #[inline(always)]
     pub fn change_page(&mut self, ordinal: Ordinal, change: PageChange) {
-        self.update_catalog(Update::ChangePage(ordinal, change));
+        self.storage.journal.append_change(ordinal, change, &mut self.storage.io);
+        self.catalog.change_page(ordinal, change);
     }
 
     pub fn find_or_add_page(&mut self, page_id: PageId) -> Ordinal {
@@ -249,6 +250,13 @@ impl Pages {
         self.storage.images.write_image(image, lifetime, &mut self.storage.io)
     }
 
+    /// Like [`Self::write_image`], but the write may use the buffer instead of a copy.
+    #[inline]
+    pub fn write_buffer(&mut self, image: AlignedBuffer, lifetime: ImageLifetime) -> Content {
+        self.counters.images_written += 1;
+        self.storage.images.write_buffer(image, lifetime, &mut self.storage.io)
+    }
+
     #[inline]
     pub fn offer_to_cache(
         &mut self,
@@ -274,11 +282,11 @@ impl Pages {
     /// Makes the reconstructions of these pages that follow cheaper.
     pub fn prefetch_pages(&self, ordinals: &[Ordinal]) {
         let Catalog { table, arena, .. } = &self.catalog;
-        table.prefetch_pages(ordinals.iter().copied());
+        let active_pages = table.prefetch_active_pages(ordinals);
         for ordinal in ordinals {
             self.cache.prefetch_frame(table.get_cache_handle(*ordinal), arena);
         }
-        for page in ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal)) {
+        for page in active_pages {
             page.prefetch_history();
             prefetch_bytes(self.catalog.get_buffered_records(page));
         }

@@ -193,7 +193,7 @@ fn apply_journal(
             (entries.iter().filter_map(Entry::get_ordinal))
                 .filter(|ordinal| is_known(&known_stripes, *ordinal)),
         );
-        catalog.prefetch_buffer_ends(ordinals.iter().copied());
+        catalog.prefetch_buffer_ends(&ordinals);
         for &entry in entries {
             if entry.get_ordinal().is_none_or(|ordinal| is_known(&known_stripes, ordinal)) {
                 apply_entry(catalog, entry);

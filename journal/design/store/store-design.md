@@ -57,8 +57,8 @@ Every offset and length is a multiple of 4,096 bytes.
 | `journal.2` | Recent records and index changes, and compaction's copy of the index. Only a restart reads it. | [`journal.rs`](../../../crates/store/src/storage/journal.rs) |
 | `manifest` | The last commit. Two alternating slots, each with two copies. | [`manifest.rs`](../../../crates/store/src/storage/manifest.rs) |
 
-The format version is 4, which adds compressed images and unfinished range truncations that keep blocks. It checks images and runs with 32 bits of XXH3, and also accepts the CRC-32C of
-versions 1 and 2, so a store of version 2 or 3 opens unchanged. A store of version 1 is migrated when its server starts: images stay in
+The format version is 5, which adds fixed-layout journal entries to version 4's compressed images. It checks images and runs with 32 bits of XXH3, and also accepts the CRC-32C of
+versions 1 and 2, so a store of versions 2 to 4 opens unchanged. A store of version 1 is migrated when its server starts: images stay in
 place, and retained records are copied to runs, which needs free space of their size. It reads the
 old records once for each half of the memory limit that they fill, so drain the backlog and release
 old leases first. An interrupted migration starts again. A store with a newer version is refused and left as it is.

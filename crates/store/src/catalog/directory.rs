@@ -10,7 +10,7 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use super::table::PageTable;
 use crate::ordinal::Ordinal;
-use crate::prefetch::{BATCH_PAGES, prefetch};
+use crate::prefetch::{MAX_BATCH_PAGES, prefetch};
 
 /// The memory of one stripe in the two ordered sets.
 const SET_BYTES_PER_STRIPE: usize = 58;
@@ -130,33 +130,38 @@ impl StripeDirectory {
 
     #[inline]
     pub fn find_page(&self, page_id: PageId) -> Option<Ordinal> {
-        self.find_hashed_page(page_id, hash_page(page_id))
-    }
-
-    /// Fills `ordinals` for the first of `page_ids`. Hashing comes first, so that lookups overlap.
-    pub fn find_pages(&self, page_ids: &[PageId], ordinals: &mut [Option<Ordinal>]) {
-        for (page_ids, ordinals) in
-            zip(page_ids.chunks(BATCH_PAGES), ordinals.chunks_mut(BATCH_PAGES))
-        {
-            let mut hashes = [0; BATCH_PAGES];
-            zip(page_ids, &mut hashes).for_each(|(page_id, hash)| *hash = hash_page(*page_id));
-            for hash in &hashes[..page_ids.len()] {
-                self.by_page[get_table_index(*hash)]
-                    .find(*hash, |_| true)
-                    .inspect(|entry| prefetch(*entry));
-            }
-            for ((page_id, hash), ordinal) in zip(page_ids, hashes).zip(ordinals) {
-                *ordinal = self.find_hashed_page(*page_id, hash);
-            }
-        }
-    }
-
-    #[inline]
-    fn find_hashed_page(&self, page_id: PageId, hash: u64) -> Option<Ordinal> {
-        let first_page = get_first_page(page_id);
+        let (first_page, hash) = (get_first_page(page_id), hash_page(page_id));
         let (_, stripe_index) = self.by_page[get_table_index(hash)]
             .find(hash, |entry| PageId::from_bytes(&entry.0) == first_page)?;
         Some(stripe_index * STRIPE_PAGES + page_id.block % STRIPE_PAGES)
+    }
+
+    /// Passes the ordinal of each of at most [`MAX_BATCH_PAGES`] `page_ids` to `visit`.
+    /// Hashing comes first, so that lookups overlap.
+    #[inline]
+    pub fn find_pages(
+        &self,
+        page_ids: impl Iterator<Item = PageId> + Clone,
+        mut visit: impl FnMut(Option<Ordinal>),
+    ) {
+        let (mut hashes, mut candidates) = ([0; MAX_BATCH_PAGES], [None; MAX_BATCH_PAGES]);
+        let page_count = zip(page_ids.clone(), &mut hashes)
+            .map(|(page_id, hash)| *hash = hash_page(page_id))
+            .count();
+        for (hash, candidate) in zip(&hashes[..page_count], &mut candidates) {
+            *candidate = self.by_page[get_table_index(*hash)].find(*hash, |_| true);
+            candidate.inspect(|entry| prefetch(*entry));
+        }
+        for (page_id, candidate) in zip(page_ids, candidates) {
+            visit(match candidate {
+                Some((first_page, index))
+                    if PageId::from_bytes(first_page) == get_first_page(page_id) =>
+                {
+                    Some(index * STRIPE_PAGES + page_id.block % STRIPE_PAGES)
+                }
+                _ => self.find_page(page_id),
+            });
+        }
     }
 
     pub fn insert_stripe(&mut self, table: &PageTable, stripe_index: u32) {

@@ -18,7 +18,7 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    const EMPTY: Self = Self { content: Content::ABSENT, cache_handle: CacheHandle::UNCACHED };
+    pub const EMPTY: Self = Self { content: Content::ABSENT, cache_handle: CacheHandle::UNCACHED };
 }
 
 /// A list that reuses its released elements. Each has an ordinal of its stripe.

@@ -32,10 +32,8 @@ use crate::location::{Content, RetiredSpace, Run};
 use crate::memory::{Arena, Buffer, RecordBuffers, Reservation};
 use crate::ordinal::list_masked_ordinals;
 pub(crate) use crate::ordinal::{Ordinal, list_ordinals};
-use crate::prefetch::prefetch_bytes;
-use crate::record::{
-    DEFAULT_CHAIN_LIMIT_NANOS, Record, get_first_position, split_records, sum_cost_nanos,
-};
+use crate::prefetch::MAX_BATCH_PAGES;
+use crate::record::{DEFAULT_CHAIN_LIMIT_NANOS, Record};
 
 /// A page with a larger record would gain little from being packed.
 const MAX_PACKED_RECORD_BYTES: usize = 512;
@@ -170,48 +168,37 @@ impl Catalog {
 
     #[inline]
     pub fn get_buffered_records(&self, page: &ActivePage) -> &[u8] {
-        self.buffers.get_bytes(&self.arena, page.buffer)
+        page.buffer.get_bytes(&self.arena)
     }
 
     /// Returns the runs of the page's pending records that are not in its buffer.
     #[inline]
     pub fn get_spilled_runs<'a>(&self, page: &'a ActivePage) -> &'a [Run] {
-        if page.runs.last().is_none_or(|run| run.end <= page.latest.position) {
-            return &[];
-        }
-        let first_buffered = get_first_position(self.get_buffered_records(page));
-        page.get_runs_between(page.latest.position, Position(first_buffered.0 - 1))
+        page.get_spilled_runs(self.get_buffered_records(page))
     }
 
     /// Makes [`Self::add_record`] cheaper for the pages at `ordinals`, whose cache misses overlap here.
     #[inline]
-    pub fn prefetch_buffer_ends(&self, ordinals: impl Iterator<Item = Ordinal> + Clone) {
-        /// An append may also move a buffer that is this short.
-        const PREFETCHED_BYTES: usize = 193;
-        let table = &self.table;
-        ordinals.clone().for_each(|ordinal| table.prefetch_stripe(ordinal));
-        table.prefetch_pages(ordinals.clone());
-        table.prefetch_unused_pages(
-            ordinals.clone().filter(|ordinal| !table.is_active(*ordinal)).count(),
-        );
-        for page in ordinals.filter_map(|ordinal| table.get_active(ordinal)) {
-            let records = self.get_buffered_records(page);
-            prefetch_bytes(&records[records.len().saturating_sub(PREFETCHED_BYTES)..]);
+    pub fn prefetch_buffer_ends(&self, ordinals: &[Ordinal]) {
+        for ordinals in ordinals.chunks(MAX_BATCH_PAGES) {
+            ordinals.iter().for_each(|ordinal| self.table.prefetch_stripe(*ordinal));
+            let active_pages = self.table.prefetch_active_pages(ordinals);
+            self.table.prefetch_unused_pages(ordinals.len() - active_pages.len());
+            active_pages.for_each(|page| page.buffer.prefetch_end(&self.arena));
         }
     }
 
     /// Appends `record` to the page's buffer, which must have room for it.
     #[inline(always)]
     pub fn add_record(&mut self, ordinal: Ordinal, record: &Record<'_>) -> &mut ActivePage {
-        let page = self.table.activate_page(ordinal);
+        let (page, pending_count) = self.table.activate_page_with_count(ordinal);
         assert!(record.position > page.newest, "a record does not follow its page's last change");
         if !page.has_pending_records() {
             page.oldest_pending = record.position;
             self.totals.pending_count += 1;
             self.totals.present_count += u64::from(!page.is_present());
-            *self.table.get_pending_count_mut(ordinal) += 1;
+            *pending_count += 1;
         }
-        let page = self.table.activate_page(ordinal);
         let buffer = (ordinal, &mut page.buffer);
         record.encode(self.buffers.extend_buffer(
             &mut self.arena,
@@ -226,18 +213,9 @@ impl Catalog {
         page
     }
 
-    /// Removes the records up to `position` from an active page's buffer. Returns their cost.
-    pub fn trim_buffer(&mut self, ordinal: Ordinal, position: Position) -> u32 {
-        let page = self.table.activate_page(ordinal);
-        let (mut byte_count, mut cost_nanos) = (page.buffer.get_length(), page.buffer_cost_nanos);
-        if position < page.newest {
-            let (records, _) =
-                split_records(self.buffers.get_bytes(&self.arena, page.buffer), position);
-            (byte_count, cost_nanos) = (records.len(), sum_cost_nanos(records));
-        }
-        self.buffers.remove_prefix(&mut self.arena, (ordinal, &mut page.buffer), byte_count);
-        page.buffer_cost_nanos -= cost_nanos;
-        cost_nanos
+    /// Removes the records up to `position` from an active page's buffer.
+    pub fn trim_buffer(&mut self, ordinal: Ordinal, position: Position) {
+        self.table.activate_page(ordinal).trim_buffer(position, &mut self.buffers, &mut self.arena);
     }
 
     /// Gives each page of a stripe its element of `contents`, at every position.
@@ -326,7 +304,8 @@ impl Catalog {
         }
     }
 
-    fn change_page(&mut self, ordinal: Ordinal, change: PageChange) {
+    #[inline(always)]
+    pub fn change_page(&mut self, ordinal: Ordinal, change: PageChange) {
         if matches!(
             change,
             PageChange::ReplaceHistory(_)
@@ -342,27 +321,28 @@ impl Catalog {
             return self.table.set_checksum(ordinal, content);
         }
         self.unpack_page(ordinal);
-        let page = self.table.activate_page(ordinal);
-        let old_totals = PageTotals::from_page(page);
+        let (page, pending_count) = self.table.activate_page_with_count(ordinal);
+        let (old_totals, retired) = (PageTotals::from_page(page), &mut self.retired);
+        let memory = (&mut self.buffers, &mut self.arena);
         match change {
             PageChange::AddVersion { version, oldest_pending, replaces_latest } => {
-                self.add_version(ordinal, version, oldest_pending, replaces_latest)
+                page.add_version(version, oldest_pending, replaces_latest, memory, retired)
             }
             PageChange::AddRun { run, start } => {
                 while let Some(&replaced) = page.runs.last().filter(|last| last.end >= start) {
-                    self.retired.add_run(replaced);
+                    retired.add_run(replaced);
                     page.runs.pop();
                 }
                 page.runs.push(run);
             }
             PageChange::ReplaceHistory(version) => {
-                self.replace_history(ordinal, Position(0), version)
+                page.replace_history(Position(0), version, memory, retired)
             }
             PageChange::ReplaceHistoryFrom { start, version } => {
-                self.replace_history(ordinal, start, version)
+                page.replace_history(start, version, memory, retired)
             }
             PageChange::RemoveInterval { start, end } => {
-                page.remove_interval(start..end, end, &mut self.retired)
+                page.remove_interval(start..end, end, retired)
             }
             PageChange::PrependVersion(version) => page.insert_older_version(version),
             PageChange::PrependRun(run) => {
@@ -376,52 +356,10 @@ impl Catalog {
             PageChange::RestoreVersion(version) => page.older_versions.push(version),
             PageChange::RestoreRun(run) => page.runs.push(run),
         }
-        let new_totals = PageTotals::from_page(self.table.activate_page(ordinal));
+        let new_totals = PageTotals::from_page(page);
         self.totals.replace_page(old_totals, new_totals);
-        let count = self.table.get_pending_count_mut(ordinal);
-        *count = *count + new_totals.pending_count as u8 - old_totals.pending_count as u8;
-    }
-
-    fn replace_history(&mut self, ordinal: Ordinal, start: Position, version: Version) {
-        let (position, latest) = (version.position, self.table.activate_page(ordinal).latest);
-        if latest.position <= position {
-            self.add_version(ordinal, version, position + 1, latest.position >= start);
-        }
-        let page = self.table.activate_page(ordinal);
-        page.remove_interval(start..position + 1, position, &mut self.retired);
-        if latest.position > position {
-            page.insert_older_version(version);
-        }
-    }
-
-    fn add_version(
-        &mut self,
-        ordinal: Ordinal,
-        version: Version,
-        oldest_pending: Position,
-        replaces_latest: bool,
-    ) {
-        let page = self.table.get_active(ordinal).expect("the page is active");
-        let replayed_runs =
-            self.get_spilled_runs(page).iter().take_while(|run| run.end <= version.position);
-        let cost_nanos = replayed_runs.map(|run| u64::from(run.cost_nanos)).sum::<u64>()
-            + u64::from(self.trim_buffer(ordinal, version.position));
-        let page = self.table.activate_page(ordinal);
-        let previous = std::mem::replace(&mut page.latest, version);
-        assert!(previous.position <= version.position, "{version:?} precedes {previous:?}");
-        if replaces_latest {
-            self.retired.add_image(previous.content);
-        } else {
-            page.older_versions.push(previous);
-        }
-        page.newest = page.newest.max(version.position);
-        page.oldest_pending = page.oldest_pending.max(oldest_pending);
-        page.pending_cost_nanos = if page.has_pending_records() {
-            page.pending_cost_nanos.saturating_sub(cost_nanos)
-        } else {
-            0
-        };
-        (page.is_replaying, page.is_latest_derived) = (false, false);
+        *pending_count =
+            *pending_count + new_totals.pending_count as u8 - old_totals.pending_count as u8;
     }
 }
 

@@ -8,9 +8,10 @@ use surgepage_format::Position;
 
 use super::Ordinal;
 use crate::location::{Content, RetiredSpace, Run};
-use crate::memory::Buffer;
+use crate::memory::{Arena, Buffer, RecordBuffers};
 use crate::position_queue::QueueHandle;
-use crate::prefetch::prefetch;
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_line};
+use crate::record::{get_first_position, split_records, sum_cost_nanos};
 
 /// 0 for a page that is not urgent, and n for a chain of at least 2^(n - 1) times the limit.
 pub(crate) type Urgency = u8;
@@ -28,6 +29,7 @@ pub(crate) enum QueueState {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[repr(C)]
 pub(crate) struct Version {
     /// The version includes exactly the records up to here. 0 precedes every retained position.
     pub position: Position,
@@ -39,8 +41,10 @@ pub(crate) struct Version {
 /// Invariants: a record after `latest` is in `buffer`, in a run or in both. If a run has such a
 /// record in common with `buffer`, then `buffer` has them all. A record that a read between two
 /// versions needs is in a run that ends at or before the later version.
+///
+/// Indexing a record of a pending page touches only the first cache line.
 #[derive(Debug, Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub(crate) struct ActivePage {
     /// The position of the page's newest record or version.
     pub newest: Position,
@@ -66,6 +70,8 @@ pub(crate) struct ActivePage {
     /// The retained versions before `latest`, oldest first.
     pub older_versions: SmallVec<[Version; 1]>,
 }
+
+const _: () = assert!(size_of::<ActivePage>() == 128);
 
 impl ActivePage {
     #[inline]
@@ -114,11 +120,23 @@ impl ActivePage {
         &runs[..runs.partition_point(|run| run.end <= end)]
     }
 
+    /// Returns the runs of the pending records that precede `buffered_records`.
+    #[inline]
+    pub fn get_spilled_runs(&self, buffered_records: &[u8]) -> &[Run] {
+        if self.runs.last().is_none_or(|run| run.end <= self.latest.position) {
+            return &[];
+        }
+        let first_buffered = get_first_position(buffered_records);
+        self.get_runs_between(self.latest.position, Position(first_buffered.0 - 1))
+    }
+
     /// Starts to load the page's first runs and older versions into the CPU cache.
     #[inline]
     pub fn prefetch_history(&self) {
-        self.runs.first().inspect(|run| prefetch(*run));
-        self.older_versions.first().inspect(|version| prefetch(*version));
+        for list in [self.runs.as_ptr().cast::<u8>(), self.older_versions.as_ptr().cast()] {
+            prefetch_line(list);
+            prefetch_line(list.wrapping_add(CACHE_LINE_BYTES));
+        }
     }
 
     pub fn get_oldest_version(&self) -> &Version {
@@ -142,6 +160,72 @@ impl ActivePage {
         };
         let start = versions.get(expired_count).unwrap_or(&self.latest).position;
         self.remove_history(expired_count, start, retired);
+    }
+
+    /// Removes the records up to `position` from the buffer. Returns their cost.
+    #[inline]
+    pub(super) fn trim_buffer(
+        &mut self,
+        position: Position,
+        buffers: &mut RecordBuffers,
+        arena: &mut Arena,
+    ) -> u32 {
+        let (mut byte_count, mut cost_nanos) = (self.buffer.get_length(), self.buffer_cost_nanos);
+        if position < self.newest {
+            let (records, _) = split_records(self.buffer.get_bytes(arena), position);
+            (byte_count, cost_nanos) = (records.len(), sum_cost_nanos(records));
+        }
+        buffers.remove_prefix(arena, (self.ordinal, &mut self.buffer), byte_count);
+        self.buffer_cost_nanos -= cost_nanos;
+        cost_nanos
+    }
+
+    /// See [`super::PageChange::AddVersion`].
+    pub(super) fn add_version(
+        &mut self,
+        version: Version,
+        oldest_pending: Position,
+        replaces_latest: bool,
+        (buffers, arena): (&mut RecordBuffers, &mut Arena),
+        retired: &mut RetiredSpace,
+    ) {
+        if version.position < self.newest {
+            let spilled_runs = self.get_spilled_runs(self.buffer.get_bytes(arena)).iter();
+            let replayed_runs = spilled_runs.take_while(|run| run.end <= version.position);
+            let cost_nanos = replayed_runs.map(|run| u64::from(run.cost_nanos)).sum::<u64>()
+                + u64::from(self.trim_buffer(version.position, buffers, arena));
+            self.pending_cost_nanos = self.pending_cost_nanos.saturating_sub(cost_nanos);
+        } else {
+            self.trim_buffer(version.position, buffers, arena);
+            (self.newest, self.pending_cost_nanos) = (version.position, 0);
+        }
+        let previous = std::mem::replace(&mut self.latest, version);
+        assert!(previous.position <= version.position, "{version:?} precedes {previous:?}");
+        if replaces_latest {
+            retired.add_image(previous.content);
+        } else {
+            self.older_versions.push(previous);
+        }
+        self.oldest_pending = self.oldest_pending.max(oldest_pending);
+        (self.is_replaying, self.is_latest_derived) = (false, false);
+    }
+
+    /// See [`super::PageChange::ReplaceHistoryFrom`].
+    pub(super) fn replace_history(
+        &mut self,
+        start: Position,
+        version: Version,
+        memory: (&mut RecordBuffers, &mut Arena),
+        retired: &mut RetiredSpace,
+    ) {
+        let (position, latest) = (version.position, self.latest);
+        if latest.position <= position {
+            self.add_version(version, position + 1, latest.position >= start, memory, retired);
+        }
+        self.remove_interval(start..position + 1, position, retired);
+        if latest.position > position {
+            self.insert_older_version(version);
+        }
     }
 
     pub fn insert_older_version(&mut self, version: Version) {

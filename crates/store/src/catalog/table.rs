@@ -2,9 +2,10 @@
 //!
 //! A packed page is not active, and must be unpacked before any change.
 
-use std::hint::select_unpredictable;
+use std::iter::zip;
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::shard::STRIPE_PAGES;
 
@@ -15,7 +16,7 @@ use super::page::{ActivePage, QueueState};
 use crate::location::{Content, ImageAddress};
 use crate::memory::{MappedList, Reservation};
 use crate::ordinal::Ordinal;
-use crate::prefetch::prefetch;
+use crate::prefetch::{MAX_BATCH_PAGES, prefetch};
 
 /// The address of an entry whose checksum is the index of an [`ActivePage`].
 const ACTIVE: ImageAddress = ImageAddress::from_marker(255);
@@ -308,18 +309,41 @@ impl PageTable {
     /// Returns the page's [`ActivePage`], to which the caller must add a record or a version.
     #[inline(always)]
     pub fn activate_page(&mut self, ordinal: Ordinal) -> &mut ActivePage {
-        let entry = self.entries[ordinal];
-        if let Some(index) = entry.get_active_index() {
-            return &mut self.active_pages[index];
-        }
-        assert!(!self.packed_pages.has_page(ordinal), "page {ordinal} is still packed");
-        self.active_count += 1;
-        let page = self.assign_active_element(ordinal);
-        (page.ordinal, page.latest.content) = (ordinal, entry.content);
-        page
+        let index = self.find_or_add_active_index(ordinal);
+        &mut self.active_pages[index]
     }
 
-    fn assign_active_element(&mut self, ordinal: Ordinal) -> &mut ActivePage {
+    /// Like [`Self::activate_page`], with [`Self::get_pending_count_mut`].
+    #[inline(always)]
+    pub(super) fn activate_page_with_count(
+        &mut self,
+        ordinal: Ordinal,
+    ) -> (&mut ActivePage, &mut u8) {
+        let index = self.find_or_add_active_index(ordinal);
+        (
+            &mut self.active_pages[index],
+            &mut self.stripes[(ordinal / STRIPE_PAGES) as usize].pending_count,
+        )
+    }
+
+    #[inline(always)]
+    fn find_or_add_active_index(&mut self, ordinal: Ordinal) -> usize {
+        self.entries[ordinal].get_active_index().unwrap_or_else(|| self.add_active_page(ordinal))
+    }
+
+    #[inline(never)]
+    fn add_active_page(&mut self, ordinal: Ordinal) -> usize {
+        assert!(!self.packed_pages.has_page(ordinal), "page {ordinal} is still packed");
+        self.active_count += 1;
+        let (content, index) = (self.entries[ordinal].content, self.assign_active_element(ordinal));
+        let page = &mut self.active_pages[index];
+        (page.ordinal, page.latest.content) = (ordinal, content);
+        index
+    }
+
+    /// Returns the element's index.
+    #[inline]
+    fn assign_active_element(&mut self, ordinal: Ordinal) -> usize {
         let length = self.active_pages.len() as u32;
         let mut unused_indexes = std::iter::from_fn(|| self.unused_active_indexes.pop());
         let index = unused_indexes.find(|index| *index < length).unwrap_or_else(|| {
@@ -327,7 +351,7 @@ impl PageTable {
             length
         });
         self.entries[ordinal].content = Content { address: ACTIVE, checksum: index };
-        &mut self.active_pages[index as usize]
+        index as usize
     }
 
     /// Frees some elements of `active_pages`, if its unused ones exceed `max_unused_bytes`. They
@@ -342,7 +366,8 @@ impl PageTable {
             let page = self.active_pages.pop().expect("unused elements remain");
             let ordinal = page.ordinal;
             if self.entries[ordinal].get_active_index() == Some(self.active_pages.len()) {
-                *self.assign_active_element(ordinal) = page;
+                let index = self.assign_active_element(ordinal);
+                self.active_pages[index] = page;
             }
         }
         self.active_pages.release_unused_memory();
@@ -352,21 +377,46 @@ impl PageTable {
 
     /// Starts to load the state of the pages at `ordinals` into the CPU cache.
     #[inline]
-    pub fn prefetch_pages(&self, ordinals: impl Iterator<Item = Ordinal> + Clone) {
-        ordinals.clone().for_each(|ordinal| prefetch(&self.entries[ordinal].content.checksum));
-        if self.packed_pages.get_page_count() > 0 {
-            ordinals.clone().for_each(|ordinal| self.packed_pages.prefetch_stripe(ordinal));
-            ordinals.clone().for_each(|ordinal| self.packed_pages.prefetch_run(ordinal));
-        }
-        let Some(first_page) = self.active_pages.first() else { return };
-        for ordinal in ordinals {
-            let content = self.entries[ordinal].content;
-            let index = select_unpredictable(content.address == ACTIVE, content.checksum, 0);
-            prefetch(self.active_pages.get(index as usize).unwrap_or(first_page));
+    pub fn prefetch_pages(&self, mut ordinals: impl Iterator<Item = Ordinal>) {
+        loop {
+            let batch: ArrayVec<_, MAX_BATCH_PAGES> =
+                ordinals.by_ref().take(MAX_BATCH_PAGES).collect();
+            drop(self.prefetch_active_pages(&batch));
+            if !batch.is_full() {
+                return;
+            }
         }
     }
 
+    /// Like [`Self::prefetch_pages`], for at most [`MAX_BATCH_PAGES`]. Returns the active ones.
+    #[inline]
+    pub fn prefetch_active_pages(
+        &self,
+        ordinals: &[Ordinal],
+    ) -> impl ExactSizeIterator<Item = &ActivePage> + Clone + use<'_> {
+        let mut entries = [&Entry::EMPTY; MAX_BATCH_PAGES];
+        let entries = &mut entries[..ordinals.len()];
+        for (entry, ordinal) in zip(&mut *entries, ordinals) {
+            *entry = &self.entries[*ordinal];
+            prefetch(*entry);
+        }
+        if self.packed_pages.get_page_count() > 0 {
+            ordinals.iter().for_each(|ordinal| self.packed_pages.prefetch_stripe(*ordinal));
+            ordinals.iter().for_each(|ordinal| self.packed_pages.prefetch_run(*ordinal));
+        }
+        // This loop has no branch that depends on a page.
+        let (mut indexes, mut active_count) = ([0; MAX_BATCH_PAGES], 0);
+        for entry in entries {
+            indexes[active_count] = entry.content.checksum;
+            active_count += usize::from(entry.content.address == ACTIVE);
+        }
+        let active_pages = &self.active_pages[..];
+        indexes[..active_count].iter().for_each(|index| prefetch(&active_pages[*index as usize]));
+        (0..active_count).map(move |index| &active_pages[indexes[index] as usize])
+    }
+
     /// Starts to load the memory of the next `page_count` pages that become active.
+    #[inline]
     pub fn prefetch_unused_pages(&self, page_count: usize) {
         for index in self.unused_active_indexes.iter().rev().take(page_count) {
             self.active_pages.get(*index as usize).inspect(|page| prefetch(*page));

@@ -12,6 +12,7 @@ use surgepage_protocol::shard::{STRIPE_PAGES, ShardId};
 
 use super::stripe_snapshot::{stage_long_history, write_stripe_snapshot};
 use crate::catalog::{Catalog, ShardState, SweepItem, SweepPoint, Update, list_ordinals};
+use crate::ordinal::list_masked_ordinals;
 use crate::pages::{Merge, Pages};
 use crate::prefetch::prefetch_bytes;
 use crate::storage::{
@@ -21,6 +22,9 @@ use crate::storage::{
 /// A cycle takes this many journal bytes for each byte of the catalog, and of buffered records.
 const CYCLE_BYTES_PER_CATALOG_BYTE: u64 = 8;
 const CYCLE_BYTES_PER_BUFFERED_BYTE: u64 = 3;
+
+/// The same for the catalog, as far as the cycle is no larger than the memory limit.
+const SHORT_CYCLE_BYTES_PER_CATALOG_BYTE: u64 = 32;
 
 /// A cycle takes at most this many bytes besides its own, unless the catalog is larger.
 const MAX_CYCLE_BYTES: u64 = 1 << 30;
@@ -40,6 +44,7 @@ pub(crate) struct JournalCompactor {
     /// The chunks from which recovery can start, once the sweep is a cycle past their points.
     marks: VecDeque<(SweepPoint, JournalCursor)>,
     min_cycle_bytes: u64,
+    memory_limit_bytes: u64,
     /// How much the sweep should have written, beyond what it has.
     due_bytes: f64,
     /// The journal's end when `due_bytes` was last updated.
@@ -57,7 +62,14 @@ impl JournalCompactor {
         let first_point = SweepPoint { cycle: 0, item: SweepItem::Shard(0) };
         let (point, cursor) = marks.back().copied().unwrap_or((first_point, journal.start));
         let min_cycle_bytes = (memory_limit_bytes / 4).max(8 * journal.space.segment_bytes);
-        Self { point, marks, min_cycle_bytes, due_bytes: 0.0, journal_address: cursor.address }
+        Self {
+            point,
+            marks,
+            min_cycle_bytes,
+            memory_limit_bytes,
+            due_bytes: 0.0,
+            journal_address: cursor.address,
+        }
     }
 
     /// Returns whether there was work.
@@ -120,6 +132,7 @@ impl JournalCompactor {
         let catalog_bytes = estimate_catalog_bytes(catalog);
         let cycle_bytes = (CYCLE_BYTES_PER_CATALOG_BYTE * catalog_bytes)
             .max(CYCLE_BYTES_PER_BUFFERED_BYTE * catalog.buffers.get_used_bytes() as u64)
+            .max((SHORT_CYCLE_BYTES_PER_CATALOG_BYTE * catalog_bytes).min(self.memory_limit_bytes))
             .max(self.min_cycle_bytes)
             .min(MAX_CYCLE_BYTES.max(catalog_bytes));
         catalog_bytes as f64 / cycle_bytes as f64
@@ -197,9 +210,8 @@ fn copy_stripe(pages: &mut Pages, stripe_index: u32) -> bool {
     }
     let table = &pages.catalog.table;
     let active_ordinals: ArrayVec<_, { STRIPE_PAGES as usize }> =
-        list_ordinals(stripe_index).filter(|ordinal| table.is_active(*ordinal)).collect();
-    table.prefetch_pages(active_ordinals.iter().copied());
-    let active_pages = active_ordinals.iter().filter_map(|ordinal| table.get_active(*ordinal));
+        list_masked_ordinals(stripe_index, table.get_active_mask(stripe_index)).collect();
+    let active_pages = table.prefetch_active_pages(&active_ordinals);
     active_pages.clone().for_each(|page| page.prefetch_history());
     for page in active_pages {
         if page.runs.last().is_none_or(|run| run.end < page.newest) {

@@ -22,6 +22,7 @@ pub(crate) use self::stripe_snapshot::{StagedHistories, write_stripe_snapshot};
 use self::truncation_sweep::TruncationSweep;
 use crate::catalog::{ActivePage, RangeDrop, Update};
 use crate::pages::Pages;
+use crate::prefetch::MAX_BATCH_PAGES;
 use crate::replay::Replay;
 
 const EXPIRED_PAGES_PER_STEP: usize = 128;
@@ -95,11 +96,9 @@ fn expire_history(pages: &mut Pages) -> bool {
     let entries = std::iter::from_fn(|| pages.expiry_queue.pop_page(horizon));
     let ordinals: ArrayVec<_, EXPIRED_PAGES_PER_STEP> =
         entries.take(EXPIRED_PAGES_PER_STEP).collect();
-    pages.catalog.table.prefetch_pages(ordinals.iter().copied());
-    ordinals
-        .iter()
-        .filter_map(|ordinal| pages.catalog.table.get_active(*ordinal))
-        .for_each(ActivePage::prefetch_history);
+    for batch in ordinals.chunks(MAX_BATCH_PAGES) {
+        pages.catalog.table.prefetch_active_pages(batch).for_each(ActivePage::prefetch_history);
+    }
     for &ordinal in &ordinals {
         pages.expire_page(ordinal);
         let table = &mut pages.catalog.table;

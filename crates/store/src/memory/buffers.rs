@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::arena::{Arena, SLAB_BYTES, Slab};
 use crate::ordinal::Ordinal;
-use crate::prefetch::prefetch;
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 
 const OWNER_BYTES: usize = size_of::<Ordinal>();
 const NO_OWNER: Ordinal = Ordinal::MAX;
@@ -29,6 +29,8 @@ const MAX_COMPACTED_BLOCKS_PER_STEP: usize = 128;
 /// A page's buffer. The default is empty, and has no block.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Buffer {
+    /// The offset of its bytes in the arena, which follows from the other fields.
+    start: usize,
     block_number: u32,
     length: u32,
 }
@@ -38,6 +40,26 @@ impl Buffer {
     pub fn get_length(self) -> usize {
         self.length as usize
     }
+
+    #[inline]
+    pub fn get_bytes(self, arena: &Arena) -> &[u8] {
+        &arena.memory[self.get_range()]
+    }
+
+    /// Starts to load what an append writes, and what it copies if it moves a short buffer.
+    #[inline]
+    pub fn prefetch_end(self, arena: &Arena) {
+        let Range { start, end } = self.get_range();
+        for line_count in [-2, -1, 0, 1] {
+            let offset = end.saturating_add_signed(line_count * CACHE_LINE_BYTES as isize);
+            prefetch_line(arena.memory.as_ptr().wrapping_add(offset.max(start)));
+        }
+    }
+
+    #[inline]
+    fn get_range(self) -> Range<usize> {
+        self.start..self.start + self.get_length()
+    }
 }
 
 #[inline]
@@ -45,6 +67,11 @@ fn get_class_index(buffer_bytes: usize) -> usize {
     let last_offset = (buffer_bytes + OWNER_BYTES).max(MIN_BLOCK_BYTES) - 1;
     let exponent = last_offset.ilog2();
     2 * (exponent + 1 - MIN_BLOCK_BYTES.ilog2()) as usize + (last_offset >> (exponent - 1) & 1) - 1
+}
+
+#[inline]
+fn get_owner_mut(arena: &mut Arena, block_offset: usize) -> &mut [u8; OWNER_BYTES] {
+    arena.memory[block_offset..].first_chunk_mut().expect("the arena is large")
 }
 
 struct SizeClass {
@@ -65,24 +92,21 @@ impl SizeClass {
             + (number % NUMBERS_PER_SLAB) as usize * self.block_bytes
     }
 
+    /// Returns the buffer of a new block.
     #[inline]
-    fn get_owner_mut<'a>(&self, arena: &'a mut Arena, number: u32) -> &'a mut [u8; OWNER_BYTES] {
-        arena.memory[self.get_block_offset(number)..].first_chunk_mut().expect("the arena is large")
-    }
-
-    #[inline]
-    fn allocate_block(&mut self, arena: &mut Arena, owner: Ordinal) -> u32 {
+    fn allocate_block(&mut self, arena: &mut Arena, owner: Ordinal, length: usize) -> Buffer {
         let end_number = self.end_number;
         let mut free_numbers = std::iter::from_fn(|| self.free_numbers.pop());
         let free_number = free_numbers.find(|number| *number < end_number);
-        let number = free_number.unwrap_or_else(|| self.add_block(arena));
-        *self.get_owner_mut(arena, number) = owner.to_ne_bytes();
+        let block_number = free_number.unwrap_or_else(|| self.add_block(arena));
+        let offset = self.get_block_offset(block_number);
+        *get_owner_mut(arena, offset) = owner.to_ne_bytes();
         self.used_count += 1;
         if let Some(&next_number) = self.free_numbers.last().filter(|next| **next < end_number) {
-            let bytes = &arena.memory[self.get_block_offset(next_number)..];
-            bytes.first_chunk::<{ 2 * MIN_BLOCK_BYTES }>().inspect(|lines| prefetch(*lines));
+            let block = arena.memory.as_ptr().wrapping_add(self.get_block_offset(next_number));
+            (0..3).for_each(|index| prefetch_line(block.wrapping_add(index * CACHE_LINE_BYTES)));
         }
-        number
+        Buffer { start: offset + OWNER_BYTES, block_number, length: length as u32 }
     }
 
     fn add_block(&mut self, arena: &mut Arena) -> u32 {
@@ -96,9 +120,9 @@ impl SizeClass {
     }
 
     #[inline]
-    fn free_block(&mut self, arena: &mut Arena, number: u32) {
-        *self.get_owner_mut(arena, number) = NO_OWNER.to_ne_bytes();
-        self.free_numbers.push(number);
+    fn free_block(&mut self, arena: &mut Arena, buffer: Buffer) {
+        *get_owner_mut(arena, buffer.start - OWNER_BYTES) = NO_OWNER.to_ne_bytes();
+        self.free_numbers.push(buffer.block_number);
         self.used_count -= 1;
     }
 
@@ -107,19 +131,16 @@ impl SizeClass {
         hole_count >= self.blocks_per_slab as usize + self.used_count / BLOCKS_PER_TOLERATED_HOLE
     }
 
-    /// Removes the last block. If it was in use, returns its owner and its new number.
-    fn remove_last_block(&mut self, arena: &mut Arena) -> Option<(Ordinal, u32)> {
+    /// Removes the last block. If it was in use, returns its owner and its new block.
+    fn remove_last_block(&mut self, arena: &mut Arena) -> Option<(Ordinal, Buffer)> {
         self.end_number -= 1;
-        let number = self.end_number;
-        let owner = Ordinal::from_ne_bytes(*self.get_owner_mut(arena, number));
+        let (number, offset) = (self.end_number, self.get_block_offset(self.end_number));
+        let owner = Ordinal::from_ne_bytes(*get_owner_mut(arena, offset));
         let moved_block = (owner != NO_OWNER).then(|| {
-            let (offset, new_number) =
-                (self.get_block_offset(number), self.allocate_block(arena, owner));
-            arena
-                .memory
-                .copy_within(offset..offset + self.block_bytes, self.get_block_offset(new_number));
+            let block = self.allocate_block(arena, owner, self.block_bytes - OWNER_BYTES);
+            arena.memory.copy_within(offset + OWNER_BYTES..offset + self.block_bytes, block.start);
             self.used_count -= 1;
-            (owner, new_number)
+            (owner, block)
         });
         if number.is_multiple_of(NUMBERS_PER_SLAB) {
             arena.return_slab(self.slabs.pop().expect("the block was in a slab"));
@@ -179,11 +200,6 @@ impl RecordBuffers {
         median_class.map_or(0, |class| class.block_bytes - OWNER_BYTES)
     }
 
-    #[inline]
-    pub fn get_bytes<'a>(&self, arena: &'a Arena, buffer: Buffer) -> &'a [u8] {
-        &arena.memory[self.get_range(buffer)]
-    }
-
     /// Lengthens `buffer` by `byte_count`, and returns the new bytes.
     #[inline]
     pub fn extend_buffer<'a>(
@@ -193,8 +209,12 @@ impl RecordBuffers {
         byte_count: usize,
     ) -> &'a mut [u8] {
         let length = buffer.get_length();
-        self.resize_buffer(arena, (owner, buffer), 0, length + byte_count);
-        &mut arena.memory[self.get_range(*buffer)][length..]
+        if length > 0 && get_class_index(length) == get_class_index(length + byte_count) {
+            buffer.length += byte_count as u32;
+        } else {
+            self.resize_buffer(arena, (owner, buffer), 0, length + byte_count);
+        }
+        &mut arena.memory[buffer.start + length..][..byte_count]
     }
 
     /// Removes the first `byte_count` bytes of `buffer`.
@@ -221,24 +241,14 @@ impl RecordBuffers {
         };
         let slab_count = class.slabs.len();
         for _ in 0..MAX_COMPACTED_BLOCKS_PER_STEP {
-            if let Some((owner, number)) = class.remove_last_block(arena) {
-                relocate(owner, &|buffer| buffer.block_number = number);
+            if let Some((owner, block)) = class.remove_last_block(arena) {
+                relocate(owner, &|buffer| *buffer = Buffer { length: buffer.length, ..block });
             }
             if class.slabs.len() < slab_count {
                 break;
             }
         }
         true
-    }
-
-    #[inline]
-    fn get_range(&self, buffer: Buffer) -> Range<usize> {
-        if buffer.length == 0 {
-            return 0..0;
-        }
-        let class = &self.classes[get_class_index(buffer.get_length())];
-        let start = class.get_block_offset(buffer.block_number) + OWNER_BYTES;
-        start..start + buffer.get_length()
     }
 
     /// Gives `buffer` the length `new_length`, and moves its bytes from `kept_offset` on to its start.
@@ -250,23 +260,23 @@ impl RecordBuffers {
         kept_offset: usize,
         new_length: usize,
     ) {
-        let (old_buffer, old_range) = (*buffer, self.get_range(*buffer));
-        let [old_class, new_class] = [old_range.len(), new_length]
+        let old_buffer = *buffer;
+        let [old_class, new_class] = [old_buffer.get_length(), new_length]
             .map(|length| (length > 0).then(|| get_class_index(length)));
-        buffer.length = new_length as u32;
-        if old_class == new_class && kept_offset == 0 {
-            return;
-        }
-        if let Some(index) = new_class.filter(|_| old_class != new_class) {
-            buffer.block_number = self.classes[index].allocate_block(arena, owner);
-            self.used_bytes += self.classes[index].block_bytes;
-        }
-        if kept_offset < old_range.len() {
-            let new_start = self.get_range(*buffer).start;
-            arena.memory.copy_within(old_range.start + kept_offset..old_range.end, new_start);
+        *buffer = match new_class {
+            None => Buffer::default(),
+            Some(_) if old_class == new_class => Buffer { length: new_length as u32, ..old_buffer },
+            Some(index) => {
+                self.used_bytes += self.classes[index].block_bytes;
+                self.classes[index].allocate_block(arena, owner, new_length)
+            }
+        };
+        let kept_range = old_buffer.start + kept_offset..old_buffer.get_range().end;
+        if !kept_range.is_empty() && kept_range.start != buffer.start {
+            arena.memory.copy_within(kept_range, buffer.start);
         }
         if let Some(index) = old_class.filter(|_| old_class != new_class) {
-            self.classes[index].free_block(arena, old_buffer.block_number);
+            self.classes[index].free_block(arena, old_buffer);
             self.used_bytes -= self.classes[index].block_bytes;
         }
     }
@@ -310,7 +320,7 @@ mod tests {
             {
             }
             for (buffer, expected) in &buffers {
-                assert_eq!(allocator.get_bytes(&arena, *buffer), expected);
+                assert_eq!(buffer.get_bytes(&arena), expected);
             }
             assert!(
                 arena.get_used_count() <= allocator.used_bytes * 5 / 4 / SLAB_BYTES + CLASS_COUNT

@@ -146,20 +146,21 @@ impl ReplayTask {
         is_complete
     }
 
-    fn add_version(&self, pages: &mut Pages, ordinal: Ordinal) {
+    fn add_version(&mut self, pages: &mut Pages, ordinal: Ordinal) {
         let position = self.state.target;
-        let content = match &self.state.data {
-            PageData::Loaded(image) => {
-                let admission = match self.cause {
-                    _ if self.is_urgent => Admission::Always,
-                    ReplayCause::Memory => Admission::Never,
-                    _ => Admission::OnReuse,
-                };
-                pages.offer_to_cache(ordinal, (position, image.as_page()), admission);
-                pages.write_image(image.as_page(), self.lifetime)
-            }
-            PageData::Unloaded(content) => *content,
-        };
+        let content =
+            match std::mem::replace(&mut self.state.data, PageData::Unloaded(Content::ABSENT)) {
+                PageData::Loaded(image) => {
+                    let admission = match self.cause {
+                        _ if self.is_urgent => Admission::Always,
+                        ReplayCause::Memory => Admission::Never,
+                        _ => Admission::OnReuse,
+                    };
+                    pages.offer_to_cache(ordinal, (position, image.as_page()), admission);
+                    pages.write_buffer(image, self.lifetime)
+                }
+                PageData::Unloaded(content) => content,
+            };
         if content == Content::DAMAGED {
             pages.damage.report_page(pages.catalog.table.get_page_id(ordinal));
         }

@@ -64,7 +64,7 @@ impl Committer {
             runs.add_reference(run.get_offset());
             manifest.newest_run.replace(run).inspect(|previous| retired.add_run(*previous));
         }
-        if io.unsynced_files.contains(&StoreFile::Images) || manifest.image_marker.is_none() {
+        if io.is_unsynced(StoreFile::Images) || manifest.image_marker.is_none() {
             let token = manifest.sequence << 32 | u64::from(journal.end.previous_checksum);
             let mut image = [0; PAGE_SIZE];
             image.as_chunks_mut().0.fill(token.to_le_bytes());
@@ -73,7 +73,7 @@ impl Committer {
             let previous = manifest.image_marker.replace(ImageMarker { slot, token });
             retired.images.extend(previous.map(|marker| ImageAddress::from_slot(marker.slot)));
         }
-        let mut files = std::mem::take(&mut io.unsynced_files);
+        let mut files = io.take_unsynced_files();
         files.remove(&StoreFile::Manifest);
         if PlantedBug::CommitWithoutDataSync.is_active() {
             files.clear();

@@ -24,6 +24,14 @@ struct Stream {
 }
 
 impl Stream {
+    /// Makes sure that the stream has slots.
+    #[inline]
+    fn allocate_slots(&mut self, allocator: &mut SlotAllocator, lifetime: ImageLifetime) {
+        if self.slots.is_empty() {
+            self.slots = allocator.allocate_run((TRANSFER_BYTES / PAGE_SIZE) as u32, lifetime);
+        }
+    }
+
     /// Makes sure that the stream has slots and a buffer.
     #[inline]
     fn open_buffer(
@@ -32,9 +40,7 @@ impl Stream {
         lifetime: ImageLifetime,
         io: &mut IoQueue,
     ) {
-        if self.slots.is_empty() {
-            self.slots = allocator.allocate_run((TRANSFER_BYTES / PAGE_SIZE) as u32, lifetime);
-        }
+        self.allocate_slots(allocator, lifetime);
         if self.filled_bytes == 0 {
             self.buffer = io.take_buffer(self.slots.len() * PAGE_SIZE);
         }
@@ -105,6 +111,29 @@ impl ImageWriter {
         let address = (self.try_write_compressed((image, checksum), lifetime, io))
             .unwrap_or_else(|| ImageAddress::from_slot(self.write_raw(image, lifetime, io)));
         Content { address, checksum }
+    }
+
+    /// Like [`Self::write_image`]. An image that is a write of its own is not copied.
+    #[inline]
+    pub fn write_buffer(
+        &mut self,
+        image: AlignedBuffer,
+        lifetime: ImageLifetime,
+        io: &mut IoQueue,
+    ) -> Content {
+        let stream = &mut self.raw_streams[lifetime as usize];
+        if self.compressor.is_none() && stream.filled_bytes == 0 {
+            stream.allocate_slots(&mut self.slots, lifetime);
+            if stream.slots.len() == 1 && image.len() == PAGE_SIZE {
+                let (slot, checksum) =
+                    (std::mem::take(&mut stream.slots).start, compute_content_checksum(&image));
+                io.push_shared_write(StoreFile::Images, get_slot_offset(slot), image);
+                return Content { address: ImageAddress::from_slot(slot), checksum };
+            }
+        }
+        let content = self.write_image(image.as_page(), lifetime, io);
+        io.recycle_buffer(image);
+        content
     }
 
     /// Returns the image's slot.

@@ -1,6 +1,6 @@
 //! The requests that the caller has yet to take or to complete, and their buffers.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use slotmap::SlotMap;
@@ -19,9 +19,11 @@ pub(crate) const MAX_UNFINISHED_WRITE_BYTES: usize = 8 << 20;
 /// The bytes of idle buffers that are kept for each size class.
 const MAX_POOLED_BYTES: usize = 2 << 20;
 
-/// The records of most reconstructions fit in a list of this size, which is reused.
+/// The records of most reconstructions fit in a list of this size. Lists of this size and of its
+/// next doublings are reused, up to the given bytes of each size.
 pub(crate) const POOLED_RECORD_BYTES: usize = 2048;
-const MAX_POOLED_RECORD_LISTS: usize = 64;
+const RECORD_CLASS_COUNT: usize = 6;
+const MAX_POOLED_RECORD_BYTES: usize = 128 << 10;
 
 const SIZE_CLASS_COUNT: usize = (TRANSFER_BYTES / BLOCK_BYTES).ilog2() as usize + 1;
 
@@ -70,11 +72,14 @@ pub(crate) struct IoQueue {
     unfinished_reads: VecDeque<u64>,
     unfinished_writes: VecDeque<u64>,
     pub unfinished_write_bytes: usize,
-    shared_writes: BTreeMap<(StoreFile, u64), Arc<AlignedBuffer>>,
-    /// The files that were written since a commit last took this set.
-    pub unsynced_files: BTreeSet<StoreFile>,
+    /// For each of [`StoreFile::ALL`], in the order of their offsets, which is mostly that of their start.
+    shared_writes: [VecDeque<(u64, Arc<AlignedBuffer>)>; StoreFile::ALL.len()],
+    /// The allocations of finished shared writes, without their buffers.
+    idle_handles: Vec<Arc<AlignedBuffer>>,
+    /// Whether each of [`StoreFile::ALL`] was written since [`Self::take_unsynced_files`].
+    is_unsynced: [bool; StoreFile::ALL.len()],
     idle_buffers: [Vec<AlignedBuffer>; SIZE_CLASS_COUNT],
-    idle_record_lists: Vec<Vec<u8>>,
+    idle_record_lists: [Vec<Vec<u8>>; RECORD_CLASS_COUNT],
 }
 
 impl IoQueue {
@@ -125,20 +130,24 @@ impl IoQueue {
     /// Returns an empty list with room for `byte_count` bytes of records.
     #[inline]
     pub fn take_record_list(&mut self, byte_count: usize) -> Vec<u8> {
-        match byte_count {
-            1..=POOLED_RECORD_BYTES => (self.idle_record_lists.pop())
-                .unwrap_or_else(|| Vec::with_capacity(POOLED_RECORD_BYTES)),
-            _ => Vec::with_capacity(byte_count),
+        let size_class = get_record_class(byte_count);
+        match self.idle_record_lists.get_mut(size_class).filter(|_| byte_count > 0) {
+            Some(lists) => {
+                lists.pop().unwrap_or_else(|| Vec::with_capacity(POOLED_RECORD_BYTES << size_class))
+            }
+            None => Vec::with_capacity(byte_count),
         }
     }
 
     #[inline]
     pub fn recycle_record_list(&mut self, mut records: Vec<u8>) {
-        if records.capacity() == POOLED_RECORD_BYTES
-            && self.idle_record_lists.len() < MAX_POOLED_RECORD_LISTS
+        let (capacity, size_class) = (records.capacity(), get_record_class(records.capacity()));
+        if let Some(lists) = self.idle_record_lists.get_mut(size_class)
+            && capacity == POOLED_RECORD_BYTES << size_class
+            && lists.len() * capacity < MAX_POOLED_RECORD_BYTES
         {
             records.clear();
-            self.idle_record_lists.push(records);
+            lists.push(records);
         }
     }
 
@@ -156,28 +165,46 @@ impl IoQueue {
     ) {
         self.unfinished_writes.push_back(self.next_sequence);
         self.unfinished_write_bytes += buffer.len();
-        self.unsynced_files.insert(file);
+        self.is_unsynced[file as usize] = true;
         self.push_request((purpose, IoKind::Write), IoPriority::Background, (file, offset), buffer);
     }
 
     /// Starts a write whose data [`Self::get_unwritten_bytes`] finds until it completes.
     pub fn push_shared_write(&mut self, file: StoreFile, offset: u64, buffer: AlignedBuffer) {
-        let buffer = Arc::new(buffer);
-        self.shared_writes.insert((file, offset), buffer.clone());
+        let mut handle = self.idle_handles.pop().unwrap_or_default();
+        *Arc::get_mut(&mut handle).expect("an idle handle is unique") = buffer;
+        let writes = &mut self.shared_writes[file as usize];
+        if writes.back().is_none_or(|last| last.0 < offset) {
+            writes.push_back((offset, handle.clone()));
+        } else {
+            writes
+                .insert(writes.partition_point(|write| write.0 < offset), (offset, handle.clone()));
+        }
         self.push_write(
             IoPurpose::WriteShared { file, offset },
             file,
             offset,
-            IoBuffer::Shared(buffer),
+            IoBuffer::Shared(handle),
         );
     }
 
     /// Returns the bytes from `offset` to the end of the unfinished write that includes it.
     #[inline]
     pub fn get_unwritten_bytes(&self, file: StoreFile, offset: u64) -> Option<&[u8]> {
-        let ((_, start), buffer) =
-            self.shared_writes.range((file, 0)..=(file, offset)).next_back()?;
+        let writes = &self.shared_writes[file as usize];
+        let (start, buffer) =
+            &writes[writes.partition_point(|write| write.0 <= offset).checked_sub(1)?];
         buffer.get((offset - start) as usize..).filter(|bytes| !bytes.is_empty())
+    }
+
+    pub fn is_unsynced(&self, file: StoreFile) -> bool {
+        self.is_unsynced[file as usize]
+    }
+
+    /// Returns the files that were written since the last call.
+    pub fn take_unsynced_files(&mut self) -> BTreeSet<StoreFile> {
+        let is_unsynced = std::mem::take(&mut self.is_unsynced);
+        StoreFile::ALL.into_iter().filter(|file| is_unsynced[*file as usize]).collect()
     }
 
     pub fn push_sync(&mut self, file: StoreFile) {
@@ -201,12 +228,10 @@ impl IoQueue {
     /// Accounts for a finished request, and returns its buffer.
     pub fn finish_request(&mut self, tag: IoTag, buffer: IoBuffer) -> AlignedBuffer {
         if let IoPurpose::WriteShared { file, offset } = tag.purpose {
-            self.shared_writes.remove(&(file, offset));
+            remove_sorted(&mut self.shared_writes[file as usize], offset, |write| write.0);
         }
-        let remove_sequence = |sequences: &mut VecDeque<u64>| {
-            sequences
-                .remove(sequences.binary_search(&tag.sequence).expect("a request completes once"));
-        };
+        let remove_sequence =
+            |sequences| remove_sorted(sequences, tag.sequence, |sequence| *sequence);
         match tag.kind {
             IoKind::Read => remove_sequence(&mut self.unfinished_reads),
             IoKind::Write => {
@@ -217,7 +242,11 @@ impl IoQueue {
         }
         match buffer {
             IoBuffer::Owned(buffer) => buffer,
-            IoBuffer::Shared(buffer) => Arc::unwrap_or_clone(buffer),
+            IoBuffer::Shared(mut handle) => {
+                let buffer = std::mem::take(Arc::make_mut(&mut handle));
+                self.idle_handles.push(handle);
+                buffer
+            }
         }
     }
 
@@ -278,4 +307,17 @@ impl IoQueue {
         self.next_sequence += 1;
         self.requests.push_back(IoRequest { tag, kind, priority, file, offset, buffer });
     }
+}
+
+/// Removes the item with `key` from `items`, which are sorted by `get_key`.
+#[inline]
+fn remove_sorted<T>(items: &mut VecDeque<T>, key: u64, get_key: impl Fn(&T) -> u64) {
+    if items.pop_front_if(|item| get_key(item) == key).is_none() {
+        items.remove(items.binary_search_by_key(&key, get_key).expect("a request completes once"));
+    }
+}
+
+#[inline]
+fn get_record_class(byte_count: usize) -> usize {
+    byte_count.div_ceil(POOLED_RECORD_BYTES).next_power_of_two().ilog2() as usize
 }

@@ -10,9 +10,14 @@
 //! | 8 | `u64` offset of the next chunk |
 //! | 16 | entries |
 //!
-//! An entry is the byte 255, a `u32` ordinal and a [`Record`]; or the byte 254, a `u32` stripe
-//! index, its first page, each page's `u32` address and checksum, and the `u32` mask, the `u64` base
-//! and the runs of its [`PackedRuns`]; or an [`Update`].
+//! An entry is an [`Update`], or a tag, a `u32` ordinal or stripe index, and these fields:
+//!
+//! | Tag | Fields |
+//! |---|---|
+//! | 255 | A [`Record`] |
+//! | 254 | The stripe's first page, each page's `u32` address and checksum, and the `u32` mask, the `u64` base and the runs of its [`PackedRuns`] |
+//! | 253 | [`PageChange::AddRun`]: `u64` end and location, `u32` checksum and cost, `u64` start |
+//! | 252, 251 | [`PageChange::AddVersion`]: `u64` position, `u32` address and checksum, `u64` oldest pending position. 251 replaces the latest version. |
 
 use std::collections::VecDeque;
 
@@ -25,8 +30,10 @@ use super::{
     AlignedBuffer, BLOCK_BYTES, BlockingIo, IoKind, IoPurpose, IoQueue, StoreFile, TRANSFER_BYTES,
 };
 use crate::OpenError;
-use crate::catalog::{EncodedRun, Ordinal, PackedRuns, StripeContents, Update};
-use crate::location::{Content, ImageAddress, RetiredSpace};
+use crate::catalog::{
+    EncodedRun, Ordinal, PackedRuns, PageChange, StripeContents, Update, Version,
+};
+use crate::location::{Content, ImageAddress, RetiredSpace, Run};
 use crate::record::Record;
 
 /// Returns the checksum that belongs in the first 4 bytes of `bytes`.
@@ -39,6 +46,9 @@ const CHUNK_HEADER_BYTES: usize = 16;
 
 const RECORD: u8 = 255;
 const STRIPE: u8 = 254;
+const RUN: u8 = 253;
+const VERSION: u8 = 252;
+const REPLACING_VERSION: u8 = 251;
 
 /// The tag, and the ordinal or the stripe index.
 const PREFIX_BYTES: usize = 5;
@@ -78,11 +88,20 @@ impl Entry<'_> {
     }
 }
 
+#[inline]
+fn encode_content(content: Content) -> u64 {
+    u64::from(content.checksum) << 32 | u64::from(content.address.0)
+}
+
+#[inline]
+fn decode_content(word: u64) -> Content {
+    Content { address: ImageAddress(word as u32), checksum: (word >> 32) as u32 }
+}
+
 pub(crate) fn decode_stripe(body: &[u8; STRIPE_BODY_BYTES]) -> (PageId, StripeContents) {
     let (page_id, fields) = body.split_first_chunk().expect("the body begins with a page id");
     let contents = std::array::from_fn(|offset| {
-        let field = u64::from_le_bytes(fields.as_chunks().0[offset]);
-        Content { address: ImageAddress(field as u32), checksum: (field >> 32) as u32 }
+        decode_content(u64::from_le_bytes(fields.as_chunks().0[offset]))
     });
     (PageId::from_bytes(page_id), contents)
 }
@@ -142,12 +161,27 @@ impl Journal {
         let (page_id, fields) = body.split_at_mut(PageId::ENCODED_BYTES);
         page_id.copy_from_slice(&first_page.to_bytes());
         for (field, content) in fields.as_chunks_mut().0.iter_mut().zip(contents) {
-            *field =
-                (u64::from(content.checksum) << 32 | u64::from(content.address.0)).to_le_bytes();
+            *field = encode_content(*content).to_le_bytes();
         }
     }
 
-    #[inline]
+    /// Appends an [`Update::ChangePage`]. The changes of every replay have a faster, fixed layout.
+    #[inline(always)]
+    pub fn append_change(&mut self, ordinal: Ordinal, change: PageChange, io: &mut IoQueue) {
+        match change {
+            PageChange::AddRun { run, start } => {
+                let fields = u64::from(run.cost_nanos) << 32 | u64::from(run.checksum);
+                self.append_words(RUN, ordinal, [run.end.0, run.location, fields, start.0], io)
+            }
+            PageChange::AddVersion { version, oldest_pending, replaces_latest } => {
+                let tag = if replaces_latest { REPLACING_VERSION } else { VERSION };
+                let words = [version.position.0, encode_content(version.content), oldest_pending.0];
+                self.append_words(tag, ordinal, words, io)
+            }
+            _ => self.append_update(&Update::ChangePage(ordinal, change), io),
+        }
+    }
+
     pub fn append_update(&mut self, update: &Update, io: &mut IoQueue) {
         let output = self.reserve_bytes(MAX_UPDATE_BYTES, io);
         self.filled_bytes += postcard::to_slice(update, output).expect("an update is short").len();
@@ -166,6 +200,18 @@ impl Journal {
         let first_index = self.space.get_segment_index(start.offset);
         let pop_segment = || self.segment_indexes.pop_front_if(|index| *index != first_index);
         retired.journal_segments.extend(std::iter::from_fn(pop_segment));
+    }
+
+    #[inline(always)]
+    fn append_words<const N: usize>(
+        &mut self,
+        tag: u8,
+        ordinal: Ordinal,
+        words: [u64; N],
+        io: &mut IoQueue,
+    ) {
+        let body = self.append_body(tag, ordinal, size_of_val(&words), io);
+        body.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
     }
 
     #[inline(always)]
@@ -300,7 +346,7 @@ fn visit_entries(mut entries: &[u8], mut visit: impl FnMut(&[Entry<'_>])) -> Opt
 #[inline(always)]
 fn decode_entry<'a>(entries: &mut &'a [u8]) -> Option<Entry<'a>> {
     let tag = *entries.first()?;
-    if tag < STRIPE {
+    if tag < REPLACING_VERSION {
         let update;
         (update, *entries) = postcard::take_from_bytes(entries).ok()?;
         return Some(Entry::Update(update));
@@ -308,6 +354,9 @@ fn decode_entry<'a>(entries: &mut &'a [u8]) -> Option<Entry<'a>> {
     let index = u32::from_le_bytes(*entries.split_off(..PREFIX_BYTES)?.last_chunk()?);
     if tag == RECORD {
         return Some(Entry::Record(index, Record::decode(entries)?));
+    }
+    if tag != STRIPE {
+        return Some(Entry::Update(Update::ChangePage(index, decode_change(tag, entries)?)));
     }
     let body = entries.split_off(..STRIPE_BODY_BYTES)?.first_chunk()?;
     let header = entries.split_off(..PACKED_HEADER_BYTES)?;
@@ -319,4 +368,22 @@ fn decode_entry<'a>(entries: &mut &'a [u8]) -> Option<Entry<'a>> {
         body,
         PackedRuns { base, page_mask, runs: runs.as_chunks().0.as_chunks().0 },
     ))
+}
+
+/// Removes the fields that [`Journal::append_change`] writes after `tag` from `entries`.
+#[inline(always)]
+fn decode_change(tag: u8, entries: &mut &[u8]) -> Option<PageChange> {
+    let mut take_word = || Some(u64::from_le_bytes(*entries.split_off(..8)?.first_chunk()?));
+    let position = Position(take_word()?);
+    if tag == RUN {
+        let (location, fields) = (take_word()?, take_word()?);
+        let (checksum, cost_nanos) = (fields as u32, (fields >> 32) as u32);
+        let run = Run { end: position, location, checksum, cost_nanos };
+        return Some(PageChange::AddRun { run, start: Position(take_word()?) });
+    }
+    Some(PageChange::AddVersion {
+        version: Version { position, content: decode_content(take_word()?) },
+        oldest_pending: Position(take_word()?),
+        replaces_latest: tag == REPLACING_VERSION,
+    })
 }

@@ -15,8 +15,8 @@ use crate::config::StoreOwner;
 use crate::location::Run;
 use crate::{OpenError, StoreConfig};
 
-/// The version of all of a store's files. Those of versions 2 and 3 are valid in it.
-const FORMAT_VERSION: u32 = 4;
+/// The version of all of a store's files. Those of versions 2 to 4 are valid in it.
+const FORMAT_VERSION: u32 = 5;
 
 pub(crate) const MANIFEST_FILE_BYTES: usize = 4 * BLOCK_BYTES;
 

@@ -38,14 +38,19 @@ fn a_backlog_larger_than_memory_costs_a_read_two_runs_beside_its_image() {
 fn backlog_samples_count_the_pages_that_replay_must_start() {
     // With 30,000 records nearly every stripe is dense, and is due with its first record.
     for record_count in [2000, 30_000] {
-        let mut harness = create_loaded_harness(4, 64 << 20, 8000);
-        run_round(&mut harness, 8000, record_count, u64::MAX);
-        let earlier_count = harness.store.get_counters().oldest_replays;
-        let (position, expected_count) = harness.store.sample_backlog(32)[15];
-        harness.run_until_idle(position);
-        let page_count = harness.store.get_counters().oldest_replays - earlier_count;
+        // One median of 32 samples has a standard deviation of about a sixth.
+        let (mut page_count, mut expected_count) = (0, 0);
+        for seed in 0..8 {
+            let mut harness = create_loaded_harness(seed, 64 << 20, 8000);
+            run_round(&mut harness, 8000, record_count, u64::MAX);
+            let earlier_count = harness.store.get_counters().oldest_replays;
+            let (position, sampled_count) = harness.store.sample_backlog(32)[15];
+            harness.run_until_idle(position);
+            page_count += harness.store.get_counters().oldest_replays - earlier_count;
+            expected_count += sampled_count;
+        }
         assert!(
-            page_count.abs_diff(expected_count) < page_count / 3,
+            page_count.abs_diff(expected_count) < page_count / 6,
             "{page_count} {expected_count}"
         );
     }
