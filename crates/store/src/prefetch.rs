@@ -49,3 +49,12 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
         prefetch_range(UNCONDITIONAL_BYTES..MAX_PREFETCHED_BYTES);
     }
 }
+
+/// Starts to load what a loop over `bytes` needs soon after `offset`, in steps of up to three lines.
+#[inline]
+pub(crate) fn prefetch_ahead(bytes: &[u8], offset: usize) {
+    for line_index in 0..3 {
+        let offset = offset + MAX_PREFETCHED_BYTES + line_index * CACHE_LINE_BYTES;
+        prefetch_line(bytes.as_ptr().wrapping_add(offset.min(bytes.len() - 1)));
+    }
+}

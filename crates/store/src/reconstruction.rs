@@ -9,6 +9,7 @@ use crate::catalog::{ActivePage, Catalog, Ordinal, Version};
 use crate::checksum::verify_content_checksum;
 use crate::location::{Content, Run};
 use crate::pages::Pages;
+use crate::prefetch::prefetch_ahead;
 use crate::record::{Record, get_first_position, iter_records, split_records};
 use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, StoreFile, decompress_image};
 
@@ -126,6 +127,7 @@ impl Plan {
     fn select_buffered_records(&mut self, records: &[u8]) {
         let [start_offset, end_offset] = &mut self.buffer_offsets;
         for record in iter_records(records).take_while(|record| record.position <= self.target) {
+            prefetch_ahead(records, *end_offset);
             if record.position > self.start && record.initializes_page() {
                 (self.base, self.run_indexes, *start_offset) =
                     (Some(Content::ABSENT), [0; 2], *end_offset);

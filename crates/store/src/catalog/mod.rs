@@ -199,11 +199,10 @@ impl Catalog {
             self.totals.present_count += u64::from(!page.is_present());
             *pending_count += 1;
         }
-        let buffer = (ordinal, &mut page.buffer);
-        record.encode(self.buffers.extend_buffer(
-            &mut self.arena,
-            buffer,
+        record.encode(page.extend_buffer(
             record.get_encoded_bytes(),
+            &mut self.buffers,
+            &mut self.arena,
         ));
         let cost_nanos = record.get_cost_nanos();
         page.newest = record.position;
@@ -415,7 +414,7 @@ impl Catalog {
         let mut buffer = Buffer::default();
         let record = self.table.packed_pages.get_record(ordinal).map(|record| {
             let (buffer, byte_count) = ((ordinal, &mut buffer), record.get_encoded_bytes());
-            record.encode(self.buffers.extend_buffer(&mut self.arena, buffer, byte_count));
+            record.encode(self.buffers.extend_buffer(&mut self.arena, buffer, byte_count, || 0));
             (record.position, record.get_cost_nanos())
         });
         let page = self.table.unpack_run(ordinal);

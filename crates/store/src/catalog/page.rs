@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use surgepage_format::Position;
+use surgepage_format::{PAGE_SIZE, Position};
 
 use super::Ordinal;
 use crate::location::{Content, RetiredSpace, Run};
@@ -12,6 +12,10 @@ use crate::memory::{Arena, Buffer, RecordBuffers};
 use crate::position_queue::QueueHandle;
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 use crate::record::{get_first_position, split_records, sum_cost_nanos};
+
+/// The buffer of a page without an image is expected to grow from the first length to the second.
+const MIN_FILLING_LENGTH: usize = 256;
+const FILLED_LENGTH: usize = PAGE_SIZE - PAGE_SIZE / 64;
 
 /// 0 for a page that is not urgent, and n for a chain of at least 2^(n - 1) times the limit.
 pub(crate) type Urgency = u8;
@@ -162,6 +166,23 @@ impl ActivePage {
         self.remove_history(expired_count, start, retired);
     }
 
+    /// Lengthens the buffer by `byte_count`, and returns the new bytes.
+    #[inline(always)]
+    pub(super) fn extend_buffer<'a>(
+        &mut self,
+        byte_count: usize,
+        buffers: &mut RecordBuffers,
+        arena: &'a mut Arena,
+    ) -> &'a mut [u8] {
+        let length = self.buffer.get_length();
+        // A page usually gets as many records as for its last replay, and a new one is filled.
+        let predict_length = || match self.latest.content {
+            Content::ABSENT if length >= MIN_FILLING_LENGTH => FILLED_LENGTH,
+            _ => self.runs.last().map_or(0, |run| run.get_length() + run.get_length() / 8),
+        };
+        buffers.extend_buffer(arena, (self.ordinal, &mut self.buffer), byte_count, predict_length)
+    }
+
     /// Removes the records up to `position` from the buffer. Returns their cost.
     #[inline]
     pub(super) fn trim_buffer(
@@ -270,8 +291,11 @@ impl ActivePage {
     ) {
         self.older_versions.drain(version_indexes).for_each(|old| retired.add_image(old.content));
         self.runs.drain(run_indexes).for_each(|run| retired.add_run(run));
-        if self.older_versions.is_empty() {
+        let has_no_history = self.older_versions.is_empty();
+        if has_no_history || 4 * self.older_versions.len() < self.older_versions.capacity() {
             self.older_versions.shrink_to_fit();
+        }
+        if has_no_history || 4 * self.runs.len() < self.runs.capacity() {
             self.runs.shrink_to_fit();
         }
     }

@@ -58,10 +58,11 @@ impl Evictor {
         let start = self.next_ordinal % page_count;
         let ordinals = start..page_count.min(start + EXAMINED_PAGES_PER_STEP);
         pages.catalog.table.prefetch_pages(ordinals.clone());
-        let (median_length, mut evicted_bytes) = (pages.catalog.buffers.find_median_length(), 0);
+        let (median_capacity, mut evicted_bytes) =
+            (pages.catalog.buffers.find_median_capacity(), 0);
         for ordinal in ordinals {
             if let Some(page) = pages.catalog.table.get_active(ordinal)
-                && page.buffer.get_length() > median_length
+                && page.buffer.get_capacity() > median_capacity
                 && !replay.has_task(ordinal)
             {
                 let buffer_bytes = page.buffer.get_length();

@@ -1,7 +1,7 @@
 //! The allocator of record buffers, each of which holds one page's newest records side by side.
 //!
-//! A buffer is a block of the smallest size class that fits it. A block begins with its page's
-//! ordinal, so compaction can move the last blocks of a class into its holes and free whole slabs.
+//! A buffer is a block of the smallest size class that fits it, or its expected length. A block begins
+//! with its page's ordinal, so compaction can move the last blocks of a class into its holes and free whole slabs.
 
 use std::ops::Range;
 
@@ -26,19 +26,32 @@ const BLOCKS_PER_TOLERATED_HOLE: usize = 16;
 
 const MAX_COMPACTED_BLOCKS_PER_STEP: usize = 128;
 
+/// Blocks have room for an expected length only while they fill less than this fraction of the arena.
+const ARENA_BYTES_PER_RESERVED_BYTE: usize = 5;
+
+/// [`Buffer::length_and_class`] has the index of the block's size class above this many bits.
+const LENGTH_BITS: u32 = 24;
+
 /// A page's buffer. The default is empty, and has no block.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Buffer {
     /// The offset of its bytes in the arena, which follows from the other fields.
     start: usize,
     block_number: u32,
-    length: u32,
+    length_and_class: u32,
 }
 
 impl Buffer {
     #[inline]
     pub fn get_length(self) -> usize {
-        self.length as usize
+        (self.length_and_class % (1 << LENGTH_BITS)) as usize
+    }
+
+    /// Returns the greatest length that the buffer's block holds.
+    #[inline]
+    pub fn get_capacity(self) -> usize {
+        let capacity = get_block_bytes(self.get_class_index()) - OWNER_BYTES;
+        if self.get_length() > 0 { capacity } else { 0 }
     }
 
     #[inline]
@@ -57,6 +70,16 @@ impl Buffer {
     }
 
     #[inline]
+    fn get_class_index(self) -> usize {
+        (self.length_and_class >> LENGTH_BITS) as usize
+    }
+
+    #[inline]
+    fn set_length(&mut self, length: usize) {
+        self.length_and_class = (self.get_class_index() as u32) << LENGTH_BITS | length as u32;
+    }
+
+    #[inline]
     fn get_range(self) -> Range<usize> {
         self.start..self.start + self.get_length()
     }
@@ -70,11 +93,17 @@ fn get_class_index(buffer_bytes: usize) -> usize {
 }
 
 #[inline]
+fn get_block_bytes(class_index: usize) -> usize {
+    ((2 + class_index % 2) * MIN_BLOCK_BYTES / 2) << (class_index / 2)
+}
+
+#[inline]
 fn get_owner_mut(arena: &mut Arena, block_offset: usize) -> &mut [u8; OWNER_BYTES] {
     arena.memory[block_offset..].first_chunk_mut().expect("the arena is large")
 }
 
 struct SizeClass {
+    index: u32,
     block_bytes: usize,
     blocks_per_slab: u32,
     slabs: Vec<Slab>,
@@ -106,7 +135,11 @@ impl SizeClass {
             let block = arena.memory.as_ptr().wrapping_add(self.get_block_offset(next_number));
             (0..3).for_each(|index| prefetch_line(block.wrapping_add(index * CACHE_LINE_BYTES)));
         }
-        Buffer { start: offset + OWNER_BYTES, block_number, length: length as u32 }
+        Buffer {
+            start: offset + OWNER_BYTES,
+            block_number,
+            length_and_class: self.index << LENGTH_BITS | length as u32,
+        }
     }
 
     fn add_block(&mut self, arena: &mut Arena) -> u32 {
@@ -163,8 +196,9 @@ pub(crate) struct RecordBuffers {
 impl RecordBuffers {
     pub fn new() -> Self {
         let classes = std::array::from_fn(|index| {
-            let block_bytes = (MIN_BLOCK_BYTES + index % 2 * MIN_BLOCK_BYTES / 2) << (index / 2);
+            let block_bytes = get_block_bytes(index);
             SizeClass {
+                index: index as u32,
                 block_bytes,
                 blocks_per_slab: (SLAB_BYTES / block_bytes) as u32,
                 slabs: Vec::new(),
@@ -189,8 +223,8 @@ impl RecordBuffers {
             && self.classes.iter().any(SizeClass::needs_compaction)
     }
 
-    /// Returns a length such that the longer buffers occupy at least half of the used memory.
-    pub fn find_median_length(&self) -> usize {
+    /// Returns a capacity such that the buffers with a greater capacity occupy at least half of the used memory.
+    pub fn find_median_capacity(&self) -> usize {
         let mut larger_bytes = 0;
         let median_class = self.classes.iter().rev().find(|class| {
             let is_below_median = 2 * larger_bytes >= self.used_bytes;
@@ -200,21 +234,26 @@ impl RecordBuffers {
         median_class.map_or(0, |class| class.block_bytes - OWNER_BYTES)
     }
 
-    /// Lengthens `buffer` by `byte_count`, and returns the new bytes.
-    #[inline]
+    /// Lengthens `buffer` by `byte_count`, and returns the new bytes. If that needs another block and
+    /// memory is plentiful, it has room for the result of `predict_length`.
+    #[inline(always)]
     pub fn extend_buffer<'a>(
         &mut self,
         arena: &'a mut Arena,
         (owner, buffer): (Ordinal, &mut Buffer),
         byte_count: usize,
+        predict_length: impl FnOnce() -> usize,
     ) -> &'a mut [u8] {
-        let length = buffer.get_length();
-        if length > 0 && get_class_index(length) == get_class_index(length + byte_count) {
-            buffer.length += byte_count as u32;
-        } else {
-            self.resize_buffer(arena, (owner, buffer), 0, length + byte_count);
+        let (old_length, length) = (buffer.get_length(), buffer.get_length() + byte_count);
+        if length > buffer.get_capacity() {
+            let has_memory =
+                ARENA_BYTES_PER_RESERVED_BYTE * self.used_bytes < arena.get_limit_bytes();
+            let expected_length =
+                if has_memory { predict_length().min(MAX_BUFFER_BYTES) } else { 0 };
+            self.move_buffer(arena, (owner, buffer), 0, length.max(expected_length));
         }
-        &mut arena.memory[buffer.start + length..][..byte_count]
+        buffer.set_length(length);
+        &mut arena.memory[buffer.start + old_length..][..byte_count]
     }
 
     /// Removes the first `byte_count` bytes of `buffer`.
@@ -225,8 +264,10 @@ impl RecordBuffers {
         (owner, buffer): (Ordinal, &mut Buffer),
         byte_count: usize,
     ) {
-        let new_length = buffer.get_length() - byte_count;
-        self.resize_buffer(arena, (owner, buffer), byte_count, new_length);
+        if byte_count > 0 {
+            let length = buffer.get_length() - byte_count;
+            self.move_buffer(arena, (owner, buffer), byte_count, length);
+        }
     }
 
     /// Does one step of compaction, and reports each moved buffer to `relocate`, which must call
@@ -242,7 +283,9 @@ impl RecordBuffers {
         let slab_count = class.slabs.len();
         for _ in 0..MAX_COMPACTED_BLOCKS_PER_STEP {
             if let Some((owner, block)) = class.remove_last_block(arena) {
-                relocate(owner, &|buffer| *buffer = Buffer { length: buffer.length, ..block });
+                relocate(owner, &|buffer| {
+                    *buffer = Buffer { length_and_class: buffer.length_and_class, ..block }
+                });
             }
             if class.slabs.len() < slab_count {
                 break;
@@ -251,33 +294,29 @@ impl RecordBuffers {
         true
     }
 
-    /// Gives `buffer` the length `new_length`, and moves its bytes from `kept_offset` on to its start.
-    #[inline(always)]
-    fn resize_buffer(
+    /// Moves the bytes of `buffer` from `kept_offset` on to a new block for `length`, which becomes its length.
+    #[inline]
+    fn move_buffer(
         &mut self,
         arena: &mut Arena,
         (owner, buffer): (Ordinal, &mut Buffer),
         kept_offset: usize,
-        new_length: usize,
+        length: usize,
     ) {
-        let old_buffer = *buffer;
-        let [old_class, new_class] = [old_buffer.get_length(), new_length]
-            .map(|length| (length > 0).then(|| get_class_index(length)));
-        *buffer = match new_class {
-            None => Buffer::default(),
-            Some(_) if old_class == new_class => Buffer { length: new_length as u32, ..old_buffer },
-            Some(index) => {
-                self.used_bytes += self.classes[index].block_bytes;
-                self.classes[index].allocate_block(arena, owner, new_length)
-            }
-        };
-        let kept_range = old_buffer.start + kept_offset..old_buffer.get_range().end;
-        if !kept_range.is_empty() && kept_range.start != buffer.start {
-            arena.memory.copy_within(kept_range, buffer.start);
+        let old_buffer = std::mem::take(buffer);
+        if length > 0 {
+            let class = &mut self.classes[get_class_index(length)];
+            self.used_bytes += class.block_bytes;
+            *buffer = class.allocate_block(arena, owner, length);
         }
-        if let Some(index) = old_class.filter(|_| old_class != new_class) {
-            self.classes[index].free_block(arena, old_buffer);
-            self.used_bytes -= self.classes[index].block_bytes;
+        if kept_offset < old_buffer.get_length() {
+            let Range { start, end } = old_buffer.get_range();
+            arena.memory.copy_within(start + kept_offset..end, buffer.start);
+        }
+        if old_buffer.get_length() > 0 {
+            let class = &mut self.classes[old_buffer.get_class_index()];
+            self.used_bytes -= class.block_bytes;
+            class.free_block(arena, old_buffer);
         }
     }
 }
@@ -300,13 +339,16 @@ mod tests {
     fn buffers_keep_their_bytes_through_growth_and_compaction() {
         let (mut arena, mut allocator) =
             (Arena::new(crate::memory::Reservation::new(0).unwrap()), RecordBuffers::new());
+        arena.max_used_count = 200;
         let mut buffers = vec![(Buffer::default(), Vec::new()); 6000];
         let mut random = fastrand::Rng::with_seed(1);
         for kept_share in [0.9, 0.5, 0.1, 0.0] {
             for (owner, (buffer, expected)) in (0..).zip(&mut buffers) {
                 let bytes = vec![random.u8(..); random.usize(1..2 << (owner % 14))];
                 allocator
-                    .extend_buffer(&mut arena, (owner, buffer), bytes.len())
+                    .extend_buffer(&mut arena, (owner, buffer), bytes.len(), || {
+                        random.usize(..2000)
+                    })
                     .copy_from_slice(&bytes);
                 expected.extend(bytes);
                 let length = expected.len();
