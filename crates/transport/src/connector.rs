@@ -25,7 +25,7 @@ use crate::{Connection, Endpoint, TransportError, parse_reply};
 
 /// A connection fails when sent bytes stay unacknowledged for this long. A new connection then
 /// finds a healed network sooner than TCP's exponential backoff would.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The limit on the TCP handshake, for the same reason.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -4,8 +4,10 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use socket2::SockRef;
 use surgepage_protocol::control::leader_health::SegmentCounts;
 
+use crate::connector::UNACKNOWLEDGED_TIMEOUT;
 use crate::{Connection, FrameReader};
 
 /// Less output than this may await only a delayed acknowledgement, even from a stopped process.
@@ -35,6 +37,12 @@ impl Connection {
 }
 
 impl FrameReader {
+    /// Lets sent bytes stay unacknowledged for `extra_timeout` longer before the connection fails.
+    pub fn extend_upload_timeout(&self, extra_timeout: Duration) -> io::Result<()> {
+        SockRef::from(self.stream.as_ref())
+            .set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT + extra_timeout))
+    }
+
     /// Returns the progress of this connection's sending direction.
     pub fn get_upload_state(&self) -> io::Result<UploadState> {
         let info = self.get_tcp_info()?;

@@ -2,6 +2,7 @@
 
 mod open;
 mod session;
+mod upload;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;

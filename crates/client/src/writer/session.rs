@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::upload::UploadMonitor;
 use super::{SharedState, create_abandoned_error};
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
 use crate::machines::{Outcome, OutcomeSink, Submission, Window};
@@ -204,8 +205,9 @@ impl Session {
             () = log_service.wait_for_other_leader(replica_index, Caller::Writer) => return Ok(()),
             () = &mut route_change => return Ok(()),
         };
-        let get_upload_state = |reader: &FrameReader| {
-            reader.get_upload_state().map_err(|error| target.convert_error(error))
+        let mut upload = UploadMonitor::default();
+        let get_upload_state = |upload: &mut UploadMonitor, reader: &FrameReader| {
+            upload.sample_state(reader).map_err(|error| target.convert_error(error))
         };
         // One timer runs for each interval, not for each batch.
         let mut silence_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
@@ -231,7 +233,7 @@ impl Session {
                 biased;
                 frame = reader.read_frame() => {
                     other_leader.set(Fuse::terminated());
-                    self.silence_timeout = MIN_SILENCE_TIMEOUT;
+                    (self.silence_timeout, upload) = (MIN_SILENCE_TIMEOUT, UploadMonitor::default());
                     let result = frame.and_then(|frame| self.handle_frame(&frame));
                     result.map_err(|error| target.convert_error(error))?;
                     if route_change.is_terminated() {
@@ -244,7 +246,7 @@ impl Session {
                 },
                 result = &mut other_leader => {
                     if let Err(Elapsed { .. }) = result {
-                        if get_upload_state(&reader)? == UploadState::Advancing {
+                        if get_upload_state(&mut upload, &reader)? == UploadState::Advancing {
                             continue;
                         }
                         self.silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
@@ -252,13 +254,13 @@ impl Session {
                     break;
                 }
                 () = &mut route_change => {
-                    if get_upload_state(&reader)? != UploadState::Advancing {
+                    if get_upload_state(&mut upload, &reader)? != UploadState::Advancing {
                         break;
                     }
                 }
                 () = &mut upload_timer, if is_upload_watched => {
                     upload_timer.as_mut().reset(Instant::now() + LEADER_CHECK_INTERVAL);
-                    match get_upload_state(&reader)? {
+                    match get_upload_state(&mut upload, &reader)? {
                         UploadState::Advancing => routes.record_upload_progress(),
                         UploadState::Stalled if route_change.is_terminated() => break,
                         UploadState::Stalled | UploadState::Idle => {}
