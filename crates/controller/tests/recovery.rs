@@ -31,6 +31,8 @@ struct Scenario {
     scarce_resource: Option<Resource>,
     /// How long its long chains must stop writers once it serves.
     chain_millis: u64,
+    /// How long one pass over its pages takes, at the end of which its applied position advances.
+    pass_millis: u64,
     /// How long the simulation continues after the outage.
     timeout_millis: u64,
 }
@@ -43,6 +45,7 @@ const OVERLOAD: Scenario = Scenario {
     copy_capacity: CAPACITY,
     scarce_resource: None,
     chain_millis: 0,
+    pass_millis: 0,
     timeout_millis: 60_000,
 };
 
@@ -87,7 +90,11 @@ fn run_scenario(scenario: Scenario) -> Outcome {
             let received = saved.min(copy.applied + bound);
             let byte_count = received.bytes_since(copy.replayed).min(capacity * STEP_MILLIS);
             copy.replayed = copy.replayed + byte_count;
-            if millis % COMMIT_INTERVAL_MILLIS == 0
+            if has_failed && !copy.is_serving && scenario.pass_millis > 0 {
+                if (millis - outage.end).is_multiple_of(scenario.pass_millis) {
+                    copy.applied = copy.replayed;
+                }
+            } else if millis % COMMIT_INTERVAL_MILLIS == 0
                 || copy.replayed.bytes_since(copy.applied) > bound / 64
             {
                 copy.applied = copy.replayed;
@@ -116,6 +123,7 @@ fn run_scenario(scenario: Scenario) -> Outcome {
                     worker: workers[index],
                     is_serving: copy.is_serving,
                     received,
+                    replay_progress: Some(copy.replayed),
                     saved,
                     limits: [limit].into_iter().chain(has_chains.then_some(chain_limit)).collect(),
                     scarce_resource: scenario.scarce_resource.filter(|_| has_failed),
@@ -173,6 +181,11 @@ fn copy_that_was_down_for_15_seconds_rejoins_in_30_while_writers_keep_40_percent
             check_recovery(Scenario { bound_millis, is_pause, ..OVERLOAD }, 30_000, 400);
         }
     }
+}
+
+#[test]
+fn copy_whose_applied_position_advances_in_jumps_is_healthy() {
+    check_recovery(Scenario { bound_millis: 7000, pass_millis: 5000, ..OVERLOAD }, 32_000, 400);
 }
 
 #[test]

@@ -153,6 +153,14 @@ impl MemoryGovernor {
         resident_bytes + byte_count + MIN_FREE_BYTES * self.worker_count <= self.limit_bytes
     }
 
+    /// Measures how far each worker's unevictable memory can grow before indexing stops.
+    pub fn measure_available_bytes(&self) -> u64 {
+        let resident_bytes = self.read_resident_bytes().unwrap_or(0);
+        let unevictable_bytes = resident_bytes.saturating_sub(TOTAL_EVICTABLE_BYTES.load(Relaxed));
+        (self.limit_bytes.saturating_sub(unevictable_bytes) / self.worker_count)
+            .saturating_sub(MIN_FREE_BYTES)
+    }
+
     fn compute_limit(&mut self, unevictable_bytes: u64, now: Instant) -> u64 {
         let elapsed = now - std::mem::replace(&mut self.last_update, now);
         let decay_factor = (-elapsed.div_duration_f64(PEAK_DECAY_TIME)).exp();

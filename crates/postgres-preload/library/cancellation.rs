@@ -88,6 +88,12 @@ pub fn can_read_fail() -> bool {
     !locks.has_exclusive && holdoff_count <= max_holdoff_count
 }
 
+/// Returns whether PostgreSQL can recover from a failure to extend a relation.
+pub fn can_extension_fail() -> bool {
+    // SAFETY: the state is private to this process.
+    !get_held_locks().has_exclusive && unsafe { CritSectionCount == 0 && IsTransactionState() }
+}
+
 /// Runs before PostgreSQL learns of `error` in a relation's file. Under an exclusive lock it ends
 /// the process as a crash, so that the postmaster stops the node and discards shared buffers.
 pub fn crash_if_page_is_locked(error: &std::io::Error) {

@@ -22,6 +22,7 @@ mod dry_run;
 mod durable_files;
 mod file_journal;
 mod file_lengths;
+mod full_cluster;
 mod full_page_writes;
 mod heartbeat;
 mod hooks;

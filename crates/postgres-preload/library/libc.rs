@@ -10,7 +10,7 @@ pub const SIGQUIT: c_int = 3;
 pub const SIGTERM: c_int = 15;
 pub const EIO: c_int = 5;
 const ENXIO: c_int = 6;
-const ENOSPC: c_int = 28;
+pub const ENOSPC: c_int = 28;
 
 /// `struct iovec`.
 #[repr(C)]

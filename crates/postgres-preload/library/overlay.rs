@@ -95,7 +95,11 @@ pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> 
 
 /// Extends the file to `length` with a hole, unless it is longer.
 pub fn extend_file(segment: &Segment, length: u64) -> io::Result<()> {
-    cache::invalidate_new_pages(segment, count_pages(segment)?..length / PAGE_BYTES as u64);
+    let new_indexes = count_pages(segment)?..length / PAGE_BYTES as u64;
+    if !new_indexes.is_empty() {
+        crate::full_cluster::check_extension(segment, new_indexes.end)?;
+    }
+    cache::invalidate_new_pages(segment, new_indexes);
     segment.file.extend_to(length).map(|()| record_length(segment, length))
 }
 

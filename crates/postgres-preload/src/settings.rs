@@ -3,6 +3,9 @@
 /// The environment variable that makes the postmaster exit once it is ready to start recovery.
 pub const DRY_RUN_VARIABLE: &str = "SURGEPAGE_DRY_RUN";
 
+/// A file that exists while a page server is nearly full, relative to the data directory.
+pub const FULL_CLUSTER_PATH: &str = "surgepage/cluster-full";
+
 /// The settings that a dry run prints, one `NAME=VALUE` on each line.
 pub const REPORTED_SETTINGS: [&std::ffi::CStr; 7] = [
     c"max_connections",

@@ -23,11 +23,16 @@ const METADATA_BYTES: u64 = 256 << 10;
 /// The disk usage that the controller takes for the start of a shortage.
 const SCARCE_USAGE: f64 = 0.95;
 
+/// With less than this fraction left for live pages, or four margins, the disk is nearly full.
+const MIN_SPACIOUS_FRACTION: f64 = 0.025;
+
 /// What the free space allows.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DiskBudget {
     /// The used fraction of the disk. At 1, writers, ingest and shard transfers stop.
     pub usage: f64,
+    /// Whether replay and expiry would leave little free space too.
+    pub is_nearly_full: bool,
     /// Replay stops last, because it frees the journal.
     pub is_replay_stopped: bool,
     /// How much log the worker can still index to reach a truncation.
@@ -58,8 +63,17 @@ impl DiskBudget {
         if shortage_fraction < 1.0 {
             free_fraction = free_fraction.min(shortage_fraction * (1.0 - SCARCE_USAGE));
         }
+        // Only half of the other data counts as free, because the journal keeps a copy of the index.
+        let usage = store.get_usage();
+        let other_bytes = (usage.disk_bytes.saturating_sub(usage.reusable_disk_bytes))
+            .saturating_sub(usage.stored_page_count * PAGE_SIZE as u64);
+        let spare_bytes = (free_bytes + other_bytes / 2 * worker_count)
+            .saturating_sub(margin_bytes + missing_reserve_bytes);
+        let min_spare_bytes = (total_bytes as f64 * MIN_SPACIOUS_FRACTION) as u64;
         Self {
             usage: 1.0 - free_fraction,
+            is_nearly_full: free_fraction < 1.0 - SCARCE_USAGE
+                && spare_bytes < min_spare_bytes.max(4 * margin_bytes),
             is_replay_stopped: free_bytes < margin_bytes / 4 + missing_reserve_bytes / 2,
             truncation_reserve_bytes: truncation_reserve_bytes / worker_count,
             reserve_bytes: margin_bytes.div_ceil(worker_count),

@@ -1,7 +1,7 @@
-//! Shortens a copy's own history when that fills the memory and saved log waits for it.
+//! Shortens a copy's own history when that fills the memory, and saved log or a writer waits for it.
 //!
-//! The alternative is to refuse every read of a newer position until the history expires, which a
-//! lease can delay for hours. See `journal/bugs/store/bug-history-large-batch-exceeds-memory-limit.md`.
+//! The alternative is to refuse every read of a newer position, or every append, until the history
+//! expires. See `journal/bugs/store/bug-history-large-batch-exceeds-memory-limit.md`.
 
 use std::time::{Duration, Instant};
 
@@ -15,18 +15,32 @@ const STEP_INTERVAL: Duration = Duration::from_millis(200);
 /// A step drops the older half of the history, and at least this much log.
 const MIN_STEP_BYTES: u64 = 256 << 10;
 
+/// A refused writer is assumed to be still waiting for this long.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// With less than this fraction of the store's memory free, pushback can starve writers.
+const THROTTLED_FREE_FRACTION: f64 = 0.25;
+
+/// History that takes less than this fraction is not the cause.
+const MIN_HISTORY_FRACTION: f64 = 0.05;
+
 #[derive(Default)]
 pub(crate) struct HistoryLimiter {
-    /// `None` unless indexing waits for memory that only expiry can free.
+    /// `None` unless indexing or a writer waits for memory that only expiry can free.
     next_step_time: Option<Instant>,
+    waiting_writer_deadline: Option<Instant>,
 }
 
 impl HistoryLimiter {
     pub fn limit_history(&mut self, state: &mut SharedState, host: &dyn Host, now: Instant) {
         let positions = state.store.get_positions();
+        if state.log.progress.next_append_bytes > 0 {
+            self.waiting_writer_deadline = Some(now + RESEND_TIMEOUT);
+        }
+        let has_waiting_writer = self.waiting_writer_deadline > Some(now);
         let is_blocked = positions.applied == positions.received
-            && positions.received < state.log.saved
-            && state.is_memory_exhausted(host);
+            && ((positions.received < state.log.saved && state.is_memory_exhausted(host))
+                || (has_waiting_writer && does_history_stop_writers(state, host)));
         if !is_blocked {
             self.next_step_time = None;
             return;
@@ -46,4 +60,15 @@ impl HistoryLimiter {
             );
         }
     }
+}
+
+/// Without an archive the dropped positions would be unreadable, so writers wait instead.
+fn does_history_stop_writers(state: &SharedState, host: &dyn Host) -> bool {
+    if state.config.archive.is_none() || !state.log.progress.is_in_sync {
+        return false;
+    }
+    let headroom = state.measure_memory_headroom(host);
+    let [free_fraction, index_fraction] = [headroom.free_bytes, headroom.index_bytes]
+        .map(|byte_count| byte_count as f64 / state.store.get_memory_limit_bytes() as f64);
+    free_fraction < THROTTLED_FREE_FRACTION && index_fraction > free_fraction + MIN_HISTORY_FRACTION
 }

@@ -36,6 +36,10 @@ pub trait Host {
     fn update_evictable_limit(&mut self, evictable_bytes: u64, now: Instant) -> u64;
     /// Measures whether the process can grow without reaching its memory limit.
     fn has_spare_memory(&self) -> bool;
+    /// Measures this worker's share of that growth, if the caches gave way.
+    fn measure_available_memory(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// The sending half of a client's connection.

@@ -24,6 +24,8 @@ pub(crate) struct LogState {
     /// The leader's latest reply.
     pub progress: ProgressReply,
     pub last_frame_time: Instant,
+    /// The log that this process has indexed, with the records of other shards.
+    pub indexed_bytes: u64,
     /// Only the frames of a subscription that started in this generation count.
     pub subscription_generation: u64,
     /// The store's horizon stays at or before this position, so that images from it can be installed.
@@ -43,6 +45,7 @@ impl LogState {
             lineage: lineage.unwrap_or_default(),
             progress: ProgressReply::default(),
             last_frame_time: now,
+            indexed_bytes: 0,
             subscription_generation: 0,
             max_horizon: Position::MAX,
             is_paused: false,

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
+use surgepage_protocol::control::progress::{MemoryHeadroom, Resource};
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage, Origin};
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_store::Store;
@@ -19,6 +20,9 @@ use crate::readiness::Readiness;
 
 /// Below this memory usage a store is not why the process is full, and its leases do not end.
 const MIN_EXHAUSTED_MEMORY_USAGE: f64 = 0.7;
+
+/// With less than this fraction of the store's memory left for its index, that is nearly full.
+const MIN_INDEX_HEADROOM_FRACTION: f64 = 0.15;
 
 pub(crate) struct SharedState {
     pub id: WorkerId,
@@ -61,9 +65,43 @@ impl SharedState {
                 || self.store.get_usage().stored_page_count > 0)
     }
 
+    /// See [`surgepage_protocol::control::progress::ReportProgress::replay_progress`].
+    pub fn estimate_replay_progress(&self) -> Option<Position> {
+        let indexed_cost_nanos = self.store.get_counters().indexed_cost_nanos;
+        (indexed_cost_nanos > 0).then(|| {
+            let pending_fraction =
+                self.store.get_usage().pending_cost_nanos as f64 / indexed_cost_nanos as f64;
+            let pending_bytes = (pending_fraction * self.log.indexed_bytes as f64) as u64;
+            Position(self.get_received_position().0.saturating_sub(pending_bytes))
+        })
+    }
+
     /// Returns whether the store must not grow, because the process is at `memory_limit`.
     pub fn is_memory_exhausted(&self, host: &dyn Host) -> bool {
         self.store.compute_memory_usage() >= MIN_EXHAUSTED_MEMORY_USAGE && !host.has_spare_memory()
+    }
+
+    /// Returns the store's headroom, less what the rest of the process has taken of it.
+    pub fn measure_memory_headroom(&self, host: &dyn Host) -> MemoryHeadroom {
+        let MemoryHeadroom { free_bytes, index_bytes, reserve_bytes } =
+            self.store.compute_memory_headroom();
+        // See `is_memory_exhausted`.
+        let max_fraction = 1.0 - MIN_EXHAUSTED_MEMORY_USAGE;
+        let max_taken_bytes = (self.store.get_memory_limit_bytes() as f64 * max_fraction) as u64;
+        let taken_bytes =
+            reserve_bytes.saturating_sub(host.measure_available_memory()).min(max_taken_bytes);
+        MemoryHeadroom {
+            free_bytes: free_bytes.saturating_sub(taken_bytes),
+            index_bytes: index_bytes.saturating_sub(taken_bytes),
+            reserve_bytes: reserve_bytes - taken_bytes,
+        }
+    }
+
+    /// Returns a resource that the live pages have nearly used up.
+    pub fn find_full_resource(&self, headroom: MemoryHeadroom) -> Option<Resource> {
+        let min_bytes = self.store.get_memory_limit_bytes() as f64 * MIN_INDEX_HEADROOM_FRACTION;
+        (self.disk_space.budget.is_nearly_full.then_some(Resource::DiskSpace))
+            .or((headroom.index_bytes < min_bytes as u64).then_some(Resource::Memory))
     }
 
     pub fn is_serving(&self) -> bool {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use surgepage_format::Position;
-use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
+use surgepage_protocol::control::progress::{FullWorker, ReportProgress, Resource, ResourceLimit};
 use surgepage_protocol::message::{MAX_EXEMPT_BATCH_BYTES, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::{WorkerId, WriterId};
 
@@ -92,6 +92,17 @@ impl<T> WriteLimiter<T> {
                 is_freed_by_truncation(&limit)
                     && limit.get_free_fraction(log_end) < THROTTLE_FRACTION
             })
+    }
+
+    /// Returns a worker whose live pages will soon stop writers until a truncation.
+    pub fn find_full_worker(&self) -> Option<FullWorker> {
+        self.workers.find_full_worker(self.tick_time)
+    }
+
+    /// Returns whether they have stopped writers.
+    pub fn is_stopped_until_truncation(&self) -> bool {
+        let resources = self.find_stall().zip(self.find_full_worker());
+        resources.is_some_and(|((_, resource), worker)| resource == worker.resource)
     }
 
     fn has_memory_shortage(&self, log_end: Position) -> bool {

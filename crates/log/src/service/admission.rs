@@ -297,11 +297,14 @@ impl AppendAdmission {
         }
         let (start, mut contents) = (get_split_start(append, log_end), BatchContents::default());
         let result = split_within_limit(&*self.format, start, &append.batch, &mut contents);
-        let (Ok(()), BatchContents { has_truncations: true, page_record_count }) =
-            (result, contents)
-        else {
+        let BatchContents { has_truncations, page_record_count } = contents;
+        // PostgreSQL sends nothing before its last flush is saved, so any may lead to a truncation.
+        let may_free_space = has_truncations
+            || (is_persistent_writer(&proposer.state, append.writer)
+                && self.limiter.is_stopped_until_truncation());
+        if result.is_err() || !may_free_space {
             return false;
-        };
+        }
         let Some(charge_bytes) = self.check_index_budget(append, log_end) else { return false };
         let Some(earlier_appends) = self.limiter.try_admit_truncation(
             consensus.get_time(),

@@ -69,6 +69,7 @@ impl LeaderService {
             directive: self.election.handle_report(report, saved)?,
             has_successor: self.election.successor.is_some(),
             is_successor: self.election.successor == Some(id),
+            full_worker: self.admission.limiter.find_full_worker(),
         })
     }
 }

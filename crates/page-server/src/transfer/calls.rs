@@ -26,6 +26,7 @@ use crate::worker::WorkerHandle;
 /// After this long without a call, the connections to peers are closed.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
+#[allow(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub(crate) enum TransferRequest {
     Call(CallId, Call),
     EndReconstruction,

@@ -132,4 +132,8 @@ impl Host for MachineHost {
     fn has_spare_memory(&self) -> bool {
         self.memory_governor.has_room_for(0)
     }
+
+    fn measure_available_memory(&self) -> u64 {
+        self.memory_governor.measure_available_bytes()
+    }
 }

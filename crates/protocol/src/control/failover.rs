@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use super::define_method;
+use super::progress::FullWorker;
 use crate::{ServiceError, WriterId};
 
 /// How often a candidate reports.
@@ -206,6 +207,9 @@ pub struct NodeReply {
     pub has_successor: bool,
     /// Whether the reporting node would be the first to.
     pub is_successor: bool,
+    /// While there is one, the primary extends no table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub full_worker: Option<FullWorker>,
 }
 
 /// What a candidate does next.

@@ -26,11 +26,18 @@ pub struct ReportProgress {
     pub checkpointed: Position,
     /// Every record up to here is in a durable page image.
     pub applied: Position,
+    /// `received`, less its pending records in log bytes. Unlike `applied`, it advances evenly with
+    /// replay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replay_progress: Option<Position>,
     /// How far its resources let the log grow, with at most one entry for each resource.
     pub limits: Vec<ResourceLimit>,
     /// A resource for which the oldest leases must end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scarce_resource: Option<Resource>,
+    /// A resource that its live pages have nearly used up, so that only a truncation frees it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub full_resource: Option<Resource>,
     /// Whether it has reserves of memory and disk space, past its limits, for the page records
     /// that accompany a truncation.
     pub has_truncation_reserve: bool,
@@ -88,6 +95,15 @@ pub struct MemoryHeadroom {
     pub index_bytes: u64,
     /// The bytes that are free now, including the reserve for the page records that accompany truncations.
     pub reserve_bytes: u64,
+}
+
+/// A worker whose [`ReportProgress::full_resource`] is about to stop writers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FullWorker {
+    /// The worker.
+    pub worker: WorkerId,
+    /// The resource.
+    pub resource: Resource,
 }
 
 /// The measurements by which the leader compares the CPUs of a shard's copies.

@@ -29,5 +29,6 @@ mod pushback;
 mod reader_limits;
 mod resource_faults;
 mod security;
+mod small_disk;
 mod transactions;
 mod upgrade;

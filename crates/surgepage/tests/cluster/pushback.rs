@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use surgepage_client::native::{COMPUTE_ROUNDS_PER_MICROSECOND, Operation, encode_record};
 use surgepage_client::{Client, PageId};
-use surgepage_local_cluster::ClusterLayout;
+use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_protocol::ServerId;
 use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::control::progress::Resource;
 
@@ -50,6 +51,42 @@ async fn write_until_limited(client: &Client, page_count: u32, resource: Resourc
 async fn page_that_is_written_faster_than_it_is_replayed_limits_writers() {
     let cluster = TestCluster::start().await;
     write_until_limited(&cluster.connect(), 1, Resource::PageChain).await;
+}
+
+#[tokio::test]
+async fn copy_that_missed_costly_records_takes_their_versions_from_its_peer() {
+    const PAGE_COUNT: u32 = 20;
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 2, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        (config.max_apply_lag, config.history) = (ByteSize::kb(200), 10 * TIMEOUT)
+    })
+    .await;
+    let (client, [peer, server]) =
+        (cluster.connect(), [0, 1].map(ServerId).map(NodeId::PageServer));
+    let page_ids = Vec::from_iter((0..PAGE_COUNT).map(|block| PageId::new(1, block)));
+    let (writer, mut history) = (client.open_writer().await.unwrap(), Vec::new());
+    for index in 0..200u32 {
+        let (round_count, data) = (100 * COMPUTE_ROUNDS_PER_MICROSECOND, &index.to_le_bytes());
+        let mut batch = Vec::new();
+        for page_id in page_ids.repeat(5) {
+            encode_record(&mut batch, page_id, Operation::Compute { round_count, data }).unwrap();
+        }
+        let end = writer.append(batch).await.unwrap().end;
+        history.push((end, client.get_pages(&page_ids, end).await.unwrap()));
+        if index == 10 {
+            wait_for_workers(&client, "it is durable", |worker| worker.checkpointed == end).await;
+            cluster.kill(server);
+        }
+    }
+    cluster.start(server).unwrap();
+    wait_for_workers(&client, "both are in sync", |worker| worker.is_serving && worker.is_in_sync)
+        .await;
+    let status = client.get_cluster_status().await.page_servers.remove(1).status.unwrap();
+    assert!(status.workers[0].versions_copied > 0);
+    cluster.kill(peer);
+    for (end, expected_pages) in history {
+        assert!(client.get_pages(&page_ids, end).await.unwrap() == expected_pages, "at {end}");
+    }
 }
 
 #[tokio::test]

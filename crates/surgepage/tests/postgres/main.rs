@@ -7,6 +7,7 @@ mod epochs;
 mod failover;
 mod faults;
 mod forked_history;
+mod full_disk;
 mod full_page_writes;
 mod harness;
 mod health;
@@ -27,6 +28,8 @@ mod replaced_primary;
 mod retention;
 mod settings;
 mod signals;
+#[path = "../cluster/small_disk.rs"]
+mod small_disk;
 mod stream;
 mod stream_connection;
 mod stream_continuity;

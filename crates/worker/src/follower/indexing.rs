@@ -128,6 +128,7 @@ impl Indexer {
         );
         state.disk_space.charge_indexed_bytes(step.entries.len() as u64);
         state.log.last_frame_time = now;
+        state.log.indexed_bytes += end.bytes_since(start);
         if state.readiness.advance_state(&state.store, state.log.saved, now) {
             tracing::info!(worker = state.id.index, received = %end, "caught up with the log");
         }

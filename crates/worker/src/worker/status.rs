@@ -59,6 +59,7 @@ impl<H: Host> Worker<H> {
         self.replay.update_sample(state, &self.reads, &self.io);
         let positions = state.store.get_positions();
         let is_diverged = state.readiness == Readiness::Diverged;
+        let headroom = state.measure_memory_headroom(&self.io.host);
         ReportProgress {
             worker: state.id,
             protocol_version: ProtocolVersion::CURRENT,
@@ -66,11 +67,13 @@ impl<H: Host> Worker<H> {
             received: positions.received,
             checkpointed: positions.checkpointed,
             applied: positions.applied,
+            replay_progress: state.estimate_replay_progress(),
             limits: self.replay.compute_limits(),
             scarce_resource: self.replay.get_sample().find_scarce_resource(state.is_serving()),
+            full_resource: state.find_full_resource(headroom),
             has_truncation_reserve: state.disk_space.budget.has_truncation_reserve()
                 && !state.is_memory_exhausted(&self.io.host),
-            memory_headroom: self.measure_memory_headroom().map(Box::new),
+            memory_headroom: self.scale_to_all_shards(headroom).map(Box::new),
             shard_map_version: state.assignment.shards.map.version,
             loading_shard_count: state.assignment.loading_count,
             is_load_deferred: self.loader.get_deferral_cause().is_some(),
@@ -89,9 +92,8 @@ impl<H: Host> Worker<H> {
         }
     }
 
-    fn measure_memory_headroom(&self) -> Option<MemoryHeadroom> {
+    fn scale_to_all_shards(&self, headroom: MemoryHeadroom) -> Option<MemoryHeadroom> {
         let shards = &self.state.assignment.shards;
-        let headroom = self.state.store.compute_memory_headroom();
         // Stripes are spread evenly over the shards. Until the map arrives, it may hold them all.
         let (shard_count, held_count) = if shards.map.version == 0 {
             (1, 1)

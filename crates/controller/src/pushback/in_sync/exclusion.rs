@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::WorkerId;
-use surgepage_protocol::control::progress::{DiskCondition, ReportProgress, ResourceLimit};
+use surgepage_protocol::control::progress::{
+    DiskCondition, FullWorker, ReportProgress, Resource, ResourceLimit,
+};
 
 use super::{InSyncSet, LatestReport, MIN_REJOIN_HEADROOM};
 use crate::pushback::lag_bound::get_headroom;
@@ -75,6 +77,19 @@ impl InSyncSet {
         self.exclusions.iter().filter_map(move |(&worker, &(_, fault))| {
             let state = &self.workers[self.topology.find_worker_index(worker)?];
             (state.is_available(now) && !state.is_in_sync).then_some((worker, fault))
+        })
+    }
+
+    /// Returns a nearly full member that will stop writers, and not be excluded.
+    pub fn find_full_worker(&self, now: Duration) -> Option<FullWorker> {
+        let has_space =
+            |other: &LatestReport| other.disk.is_some_and(|disk| disk.usage <= MAX_SPACIOUS_USAGE);
+        self.full_resources.iter().find_map(|(&worker, &resource)| {
+            let index = self.topology.find_worker_index(worker)?;
+            let is_excludable =
+                resource == Resource::DiskSpace && self.has_other_copies(now, index, has_space);
+            (self.workers[index].is_in_sync && !is_excludable)
+                .then_some(FullWorker { worker, resource })
         })
     }
 

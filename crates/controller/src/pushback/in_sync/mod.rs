@@ -99,6 +99,8 @@ pub(super) struct InSyncSet {
     urgent_count: usize,
     /// Since when, and for which fault, each excluded worker is outside the set.
     exclusions: BTreeMap<WorkerId, (Duration, DiskFault)>,
+    /// The [`ReportProgress::full_resource`] of each worker that has one.
+    full_resources: BTreeMap<WorkerId, Resource>,
     /// The reported limits in force, lowest first.
     limits: BTreeMap<Resource, BTreeMap<(Position, WorkerId), ResourceLimit>>,
     lowest_receive_limit: Option<(WorkerId, ResourceLimit)>,
@@ -116,6 +118,7 @@ impl InSyncSet {
             workers: Vec::new(),
             urgent_count: 0,
             exclusions: BTreeMap::new(),
+            full_resources: BTreeMap::new(),
             limits: BTreeMap::new(),
             lowest_receive_limit: None,
             memory: MemoryHeadrooms::default(),
@@ -198,6 +201,7 @@ impl InSyncSet {
             if new_ids.peek() != Some(&id) {
                 self.remove_member(index);
                 self.exclusions.remove(id);
+                self.full_resources.remove(id);
                 self.memory.remove_worker(*id);
             }
         }
@@ -287,6 +291,8 @@ impl InSyncSet {
         let is_in_sync = (report.is_serving && is_eligible) || self.is_last_copy(index);
         self.set_membership(index, false);
         self.memory.record_report(report);
+        self.full_resources.remove(&report.worker);
+        self.full_resources.extend(report.full_resource.map(|resource| (report.worker, resource)));
         let state = &mut self.workers[index];
         let elapsed = now.saturating_sub(state.report.time).max(MIN_REPORT_INTERVAL);
         let log_rate = saved.bytes_since(state.report.saved) as f64 / elapsed.as_secs_f64();

@@ -55,7 +55,9 @@ struct RecoveringCopy {
     position: Position,
     /// The saved log after `position`.
     gap_bytes: u64,
-    window_start: (Duration, Position),
+    replay_progress: Option<Position>,
+    /// When the current window started, and the progress in it.
+    window: (Duration, u64),
     /// The bytes per second of the last two windows.
     window_rates: [f64; 2],
     /// Whether it is in the set nevertheless, because a shard has no other copy there.
@@ -65,15 +67,20 @@ struct RecoveringCopy {
 }
 
 impl RecoveringCopy {
-    fn record_position(&mut self, now: Duration, position: Position) {
-        let (start_time, start_position) = self.window_start;
-        let elapsed = now.saturating_sub(start_time);
-        if elapsed >= WINDOW_DURATION * if position > self.position { 1 } else { 2 } {
-            let rate = position.bytes_since(start_position) as f64 / elapsed.as_secs_f64();
-            (self.window_rates, self.window_start) =
-                ([self.window_rates[1], rate], (now, position));
+    fn record_progress(&mut self, now: Duration, report: &ReportProgress) {
+        let position = find_recovered_position(report);
+        // At its lag bound, a copy passes over all its pages before the applied position jumps.
+        let byte_count = match self.replay_progress.zip(report.replay_progress) {
+            Some((earlier, later)) if position < report.received => later.bytes_since(earlier),
+            _ => position.bytes_since(self.position),
+        };
+        (self.position, self.replay_progress) = (position, report.replay_progress);
+        self.window.1 += byte_count;
+        let elapsed = now.saturating_sub(self.window.0);
+        if elapsed >= WINDOW_DURATION * if byte_count > 0 { 1 } else { 2 } {
+            let rate = self.window.1 as f64 / elapsed.as_secs_f64();
+            (self.window_rates, self.window) = ([self.window_rates[1], rate], (now, 0));
         }
-        self.position = position;
     }
 
     fn is_healthy(&self, member_rate: f64) -> bool {
@@ -166,12 +173,13 @@ impl RecoveryPacer {
             silence_time,
             position,
             gap_bytes: 0,
-            window_start: (now, position),
+            replay_progress: None,
+            window: (now, 0),
             window_rates: [0.0; 2],
             is_last_copy,
             deadline: None,
         });
-        copy.record_position(now, position);
+        copy.record_progress(now, report);
         (copy.silence_time, copy.gap_bytes) = (silence_time, saved.bytes_since(position));
         copy.is_last_copy = is_last_copy;
         let needs_help =

@@ -19,6 +19,7 @@ use surgepage_protocol::control::failover::{
 };
 use tokio::sync::watch;
 
+use super::full_cluster::publish_full_worker;
 use super::health::extend_serving_deadline;
 use crate::error::{ComputeError, Result};
 use crate::node::postmaster::is_postmaster_ready;
@@ -247,6 +248,9 @@ impl Member {
                     warning_time = send_time + WARNING_INTERVAL;
                 }
                 _ => {}
+            }
+            if let (Ok(reply), Some(_)) = (&result, report.state.writer) {
+                publish_full_worker(&self, reply.full_worker);
             }
             self.reply.send_replace(Some(result));
             tokio::time::sleep(self.failover.map_or(SLOW_REPORT_INTERVAL, |_| REPORT_INTERVAL))

@@ -1,6 +1,7 @@
 //! Runs a node whose role the log's leader decides: a read node that takes over when it is
 //! nominated, and that starts again as a read node after any failure or after its replacement.
 
+mod full_cluster;
 mod health;
 mod hot_pages;
 mod member;

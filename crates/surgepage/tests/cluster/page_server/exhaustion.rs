@@ -6,36 +6,16 @@ mod shard_loads;
 mod truncations;
 
 use std::cell::Cell;
-use std::process::Command;
 
 use surgepage_client::native::{Operation, encode_record};
 use surgepage_protocol::control::progress::Resource;
 
 use super::*;
-use crate::harness::create_directory;
 use crate::monitoring::fetch_path;
+use crate::small_disk::DISK_BYTES;
+pub use crate::small_disk::mount_small_disk;
 
-const DISK_VARIABLE: &str = "SURGEPAGE_TEST_DISK";
-const DISK_BYTES: u64 = 192 << 20;
 const MIN_HISTORY: Duration = Duration::from_millis(200);
-
-/// Returns a small file system. Outside a mount namespace, it runs the calling test in one instead.
-pub fn mount_small_disk() -> Option<PathBuf> {
-    if let Some(path) = std::env::var_os(DISK_VARIABLE) {
-        let mut command = Command::new("mount");
-        command.args(["-t", "tmpfs", "-o", &format!("size={DISK_BYTES}"), "tmpfs"]).arg(&path);
-        assert!(command.status().unwrap().success(), "{command:?} failed");
-        return Some(path.into());
-    }
-    let directory = create_directory();
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
-    command.args(["--exact", std::thread::current().name().unwrap()]);
-    let output = command.env(DISK_VARIABLE, directory.path()).output().unwrap();
-    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(output.status.success() && text.contains(" 1 passed"), "{text}");
-    None
-}
 
 async fn start_only_copy(edit_config: impl FnOnce(&mut ClusterConfig)) -> Scenario {
     let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
@@ -210,8 +190,30 @@ async fn lease_that_fills_memory_ends() {
 }
 
 #[tokio::test]
-async fn history_that_fills_memory_stops_writes_only_until_it_expires() {
+async fn history_that_fills_memory_stops_no_writer_if_the_archive_has_it() {
     let mut scenario = start_with_memory(ByteSize::mib(52), LONG_HISTORY).await;
+    scenario.append_batch(&encode_write(PageId::new(3, 0), 0, &[6])).await;
+    let old_position = scenario.history.end;
+    scenario.append_batch(&encode_write(PageId::new(3, 0), 0, &[7])).await;
+    // About 100 of these batches fill the memory.
+    for _ in 0..300 {
+        scenario.append_batch(&encode_versions()).await;
+    }
+    scenario
+        .wait_for_status("history is dropped", |status| status.oldest_readable > old_position)
+        .await;
+    scenario.assert_memory_within_limit().await;
+    let page = scenario.client.get_page(PageId::new(3, 0), old_position).await.unwrap();
+    assert!(page.expect("the page is written").contains(&6));
+}
+
+#[tokio::test]
+async fn history_that_fills_memory_stops_writes_only_until_it_expires() {
+    let mut scenario = start_only_copy(|config| {
+        config.page_servers[0].memory_limit = ByteSize::mib(52);
+        (config.history, config.no_archive) = (LONG_HISTORY, true);
+    })
+    .await;
     scenario.exhaust_and_free(Resource::Memory, &encode_versions()).await;
     scenario.assert_full_service(8 << 20).await;
 }

@@ -57,16 +57,18 @@ async fn batch_whose_history_exceeds_the_memory_limit_is_indexed_as_it_expires()
 }
 
 #[tokio::test]
-async fn batch_whose_history_exceeds_the_memory_limit_is_readable_before_it_expires() {
+async fn batches_whose_history_exceeds_the_memory_limit_are_readable_before_it_expires() {
     const PAGE_COUNT: u32 = 300_000;
     let mut scenario = start_with_memory(MEMORY_LIMIT, LONG_HISTORY).await;
-    let page_ids = (0..PAGE_COUNT).map(|block| PageId::new(2, block));
-    let records = page_ids.clone().flat_map(|page_id| encode_write(page_id, 0, &[7]));
-    scenario.append_batch(&Vec::from_iter(records)).await;
-    scenario.wait_until_log_is_indexed().await;
-    for page_id in page_ids.rev().step_by(3000) {
-        let page = scenario.client.get_page(page_id, scenario.history.end).await;
-        assert!(page.unwrap().expect("the page is written").contains(&7));
+    for file in [2, 3] {
+        let page_ids = (0..PAGE_COUNT).map(|block| PageId::new(file, block));
+        let records = page_ids.clone().flat_map(|page_id| encode_write(page_id, 0, &[7]));
+        scenario.append_batch(&Vec::from_iter(records)).await;
+        scenario.wait_until_log_is_indexed().await;
+        for page_id in page_ids.rev().step_by(3000) {
+            let page = scenario.client.get_page(page_id, scenario.history.end).await;
+            assert!(page.unwrap().expect("the page is written").contains(&7));
+        }
     }
 }
 
