@@ -434,6 +434,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A restart took a page server past `memory_limit`](store/bug-restart-exceeds-memory-limit.md)
 - [A copy of an earlier release's directories read its original's pages after a restart](store/bug-restarted-copy-reads-originals-pages.md)
 - [A saturated device stopped the reads of cached pages](store/bug-saturated-device-blocks-worker.md)
+- [The saturation guard starved writers when reads filled the cores](store/bug-saturation-guard-starves-writers.md)
 - [A shard copy never finished on a slow link](store/bug-shard-copy-times-out-on-slow-link.md)
 - [Without an archive, a lost only copy was never replaced](store/bug-single-copy-drain-hangs.md)
 - [One copy's slow CPU slowed every writer](store/bug-slow-cpu-slows-writers.md)

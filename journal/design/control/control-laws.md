@@ -75,7 +75,7 @@ and evenly, instead of being stopped at the bound. The rate is smoothed over 30%
 that lag, from 1 to 30 s, so a disk whose speed varies moves the lag first.
 
 That limit also starts, under every policy, once a heavy log and reads have filled a core and kept mean read
-latency above 2 ms for about 160 ms. Writers then get what reads leave of the core.
+latency above 2 ms for about 160 ms. Writers then get what reads leave of the core, and at least about 6% of it.
 
 A page that is written faster than one core replays it keeps 100 to 800 ms of pending redo, and a read of
 its newest position waits for that.

@@ -31,9 +31,9 @@ const CONGESTED_READ_SECONDS: f64 = 0.002;
 /// The fraction of congested samples at which the limit starts. One stall makes only a few.
 const STARTING_CONGESTION: f64 = 0.8;
 
-/// A log whose nominal redo time is below this share of the core is not worth slowing. Indexing
-/// takes several times as long.
-const MIN_REDO_SHARE: f64 = 0.015;
+/// The log is not slowed below this nominal cost, as a share of the core, since that would free too
+/// little. A record's nominal cost is about four times its indexing time.
+const MIN_REDO_SHARE: f64 = 0.25;
 
 /// The admitted rate over the recent one on a full core, with all samples congested and with none.
 const RATE_FACTORS: Range<f64> = 0.7..1.03;
@@ -41,6 +41,7 @@ const RATE_FACTORS: Range<f64> = 0.7..1.03;
 #[derive(Default)]
 pub(super) struct SaturationGuard {
     busy_fraction: SmoothedRatio,
+    oldest_replay_share: SmoothedRatio,
     /// The recent busy fraction, without the replay that a longer lag would avoid.
     required_fraction: SmoothedRatio,
     ingest_rate: SmoothedRatio,
@@ -61,6 +62,7 @@ impl SaturationGuard {
         self.required_fraction.add_sample(required_seconds, delta.seconds, age);
         let age = delta.seconds / RATE_FILTER_SECONDS;
         self.busy_fraction.add_sample(delta.busy_seconds, delta.seconds, age);
+        self.oldest_replay_share.add_sample(delta.oldest_replay_seconds, delta.seconds, age);
         self.ingest_rate.add_sample(delta.received_bytes, delta.seconds, age);
         self.redo_share.add_sample(delta.indexed_redo_seconds, delta.seconds, age);
 
@@ -98,8 +100,12 @@ impl SaturationGuard {
             self.debt = WriteDebt::AT_CURRENT_RATE;
         }
         let Range { start, end } = RATE_FACTORS;
-        let idle_fraction = (1.0 - self.busy_fraction.get_ratio()?).max(0.0);
-        let factor = end - (end - start) * congestion + 4.0 * idle_fraction.powi(2);
+        // Replay yields to reads, so its time is spare while they do not queue.
+        let spare_fraction = (1.0 - self.busy_fraction.get_ratio()?).max(0.0)
+            + (1.0 - congestion) * self.oldest_replay_share.get_ratio()?;
+        let min_factor = MIN_REDO_SHARE / self.redo_share.get_ratio()?.max(MIN_REDO_SHARE / 2.0);
+        let factor =
+            (end - (end - start) * congestion + 4.0 * spare_fraction.powi(2)).max(min_factor);
         let rate = factor * self.ingest_rate.get_ratio()?.max(1.0);
         self.debt.update_limit(delta.received_bytes, delta.seconds, rate, sample.received)
     }
@@ -146,7 +152,7 @@ mod tests {
                 sample.is_in_sync = true;
                 sample.received =
                     sample.received + (share * step * INDEXING_BYTES_PER_SECOND) as u64;
-                sample.indexed_redo_time += UPDATE_INTERVAL.mul_f64(share / 8.0);
+                sample.indexed_redo_time += UPDATE_INTERVAL.mul_f64(4.0 * share);
                 sample.busy_time += Duration::from_secs_f64(work_seconds.min(step));
                 sample.read_count += 100;
                 sample.read_time += Duration::from_secs_f64(100.0 * self.queue_seconds);
@@ -173,8 +179,16 @@ mod tests {
     }
 
     #[test]
+    fn read_flood_leaves_a_heavy_log_the_rate_of_a_light_one() {
+        let mut model = Model::default();
+        model.offer_load(10, 0.45, 2.0);
+        let (share, _) = model.offer_load(10, 0.45, 2.0);
+        assert!((0.06..0.07).contains(&share), "{share}");
+    }
+
+    #[test]
     fn neither_a_read_flood_beside_a_light_log_nor_one_stall_slows_writers() {
-        assert!(Model::default().offer_load(5, 0.1, 2.0).0 > 0.0999);
+        assert!(Model::default().offer_load(5, 0.06, 2.0).0 > 0.0599);
         let mut model = Model::default();
         model.offer_load(2, 0.4, 0.3);
         model.queue_seconds = 0.04;
