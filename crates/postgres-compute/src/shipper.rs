@@ -190,12 +190,6 @@ impl WalShipper {
         }
     }
 
-    /// Fails if `wal`, which starts at the submitted position, cannot be the start of a record.
-    pub fn check_record_prefix(&self, wal: &[u8]) -> Result<()> {
-        let mut cutter = WalCutter::new(self.identity, self.cutter.get_position());
-        Ok(cutter.cut_batch(wal, BATCH_BYTES).map(drop)?)
-    }
-
     pub fn has_pending_appends(&self) -> bool {
         !self.pending_appends.is_empty()
     }

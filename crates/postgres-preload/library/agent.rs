@@ -7,15 +7,13 @@ use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::cancellation::try_abandon_read;
 use crate::message::{FAILURE, PAGE_SOCKET_NAME, Request, SOCKET_NAME, UNAVAILABLE};
+use crate::postgres;
 use crate::reply_polling::poll_for_reply;
 use crate::retention::Page;
-use crate::shared::{get_catch_up_end, get_shared_state};
-use crate::{postgres, reader_xmin, wal_control};
 
 const SOCKET_NAMES: [&str; 2] = [SOCKET_NAME, PAGE_SOCKET_NAME];
 const ECANCELED: i32 = 125;
@@ -111,34 +109,4 @@ pub fn send_request(request: Request, pages: &mut [&mut Page]) -> io::Result<u64
         }
     }
     exchange_messages(AgentSocket::connect(SOCKET_NAMES[index])?)
-}
-
-/// Notes that `pg_wal` is written up to `end`. Another process may be the one to sync it.
-pub fn record_wal_write(end: u64) {
-    get_shared_state().written_wal_end.fetch_max(end, SeqCst);
-}
-
-/// Returns once a majority has saved every complete record in `pg_wal`.
-pub fn flush_wal() -> io::Result<()> {
-    // SAFETY: the variable is constant after the process has started.
-    if unsafe { postgres::MyBackendType } == postgres::WAL_RECEIVER_BACKEND {
-        // This process writes only WAL that is already saved.
-        return Ok(());
-    }
-    if postgres::RecoveryInProgress() {
-        // The node is becoming the primary, and has not yet accepted a write.
-        reader_xmin::wait_for_reader_xmin();
-        wal_control::reset_last_removed_segment();
-    }
-    let shared = get_shared_state();
-    let request = Request::FlushWal {
-        recovery_end: match postgres::GetXLogReplayRecPtr(None) {
-            // A start after a clean shutdown has no recovery.
-            0 => get_catch_up_end().unwrap_or_default(),
-            end => end,
-        },
-        written_end: shared.written_wal_end.load(SeqCst),
-    };
-    shared.saved_position.fetch_max(send_request(request, &mut [])?, SeqCst);
-    Ok(())
 }

@@ -132,7 +132,7 @@ fn get_segment_bytes() -> u64 {
 
 fn get_wal_end() -> u64 {
     match postgres::RecoveryInProgress() {
-        true => get_shared_state().written_wal_end.load(SeqCst).max(get_replay_end()),
+        true => get_shared_state().received_wal_end.load(SeqCst).max(get_replay_end()),
         false => postgres::get_inserted_wal_end(),
     }
 }

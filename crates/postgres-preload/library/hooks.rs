@@ -15,7 +15,7 @@ use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
 use crate::server_state::pause_for_test;
 use crate::{
-    agent, file_journal, overlay, postgres, redo, slots, slru_history, unlogged, wal_history,
+    file_journal, overlay, postgres, redo, slots, slru_history, unlogged, wal_flush, wal_history,
 };
 
 /// The C function is variadic, but 64-bit Linux passes `mode` as it would a fixed argument.
@@ -129,6 +129,14 @@ unsafe extern "C" fn pwrite(descriptor: c_int, base: *mut u8, length: usize, off
         // SAFETY: the caller's buffer is readable.
         return unsafe { write_vectors(&segment, &[IoVector { base, length }], offset) };
     }
+    if let Some(OpenFile::Wal { high_bits, index }) = file {
+        let segment_start = wal_history::get_segment_start(high_bits, index);
+        // SAFETY: the caller's buffer is readable, and only the kernel reads the bytes that change.
+        let wal = unsafe { slice::from_raw_parts(base, length) };
+        let result =
+            wal_flush::write_wal(SparseFile(descriptor), segment_start, offset as u64, wal);
+        return convert_result(result.map(|()| length));
+    }
     let extends_init_fork = matches!(file, Some(OpenFile::InitFork(_)))
         && SparseFile(descriptor).get_length().is_ok_and(|length| is_extension(offset, length));
     if extends_init_fork && offset >= 2 * PAGE_BYTES as i64 {
@@ -144,12 +152,6 @@ unsafe extern "C" fn pwrite(descriptor: c_int, base: *mut u8, length: usize, off
         overlay::log_late_extension(&segment, offset as u64 / PAGE_BYTES as u64, unsafe {
             &*base.cast()
         });
-    }
-    if let Some(OpenFile::Wal { high_bits, index }) = file
-        && written_bytes > 0
-    {
-        let segment_start = wal_history::get_segment_start(high_bits, index);
-        agent::record_wal_write(segment_start + offset as u64 + written_bytes as u64);
     }
     written_bytes
 }
@@ -229,7 +231,7 @@ unsafe extern "C" fn posix_fadvise(
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     match get_open_file(descriptor) {
-        Some(OpenFile::Wal { .. }) => convert_result(agent::flush_wal().map(|()| 0)) as c_int,
+        Some(OpenFile::Wal { .. }) => convert_result(wal_flush::flush_wal().map(|()| 0)) as c_int,
         _ => fsync(descriptor),
     }
 }

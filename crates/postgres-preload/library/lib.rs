@@ -22,6 +22,9 @@ mod dry_run;
 mod durable_files;
 mod file_journal;
 mod file_lengths;
+#[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/flush_queue.rs"]
+mod flush_queue;
 mod full_cluster;
 mod full_page_writes;
 mod heartbeat;
@@ -75,6 +78,9 @@ mod setting_check;
 mod settings;
 mod shared;
 #[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/shared_memory.rs"]
+mod shared_memory;
+#[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/slot_state.rs"]
 mod slot_state;
 mod slots;
@@ -90,6 +96,7 @@ mod unlogged;
 mod vacuum_repair;
 mod visibility_map;
 mod wal_control;
+mod wal_flush;
 mod wal_history;
 mod wal_receiver;
 mod wal_sender;
@@ -136,6 +143,7 @@ extern "C" fn _PG_init() {
     vacuum_repair::install_log_hook();
     memory_hooks::install_memory_hooks();
     cache::attach_cache();
+    wal_flush::attach_queue();
     reply_polling::enable_polling();
     redo::install_redo_hook();
     restored_pages::install_startup_exit_hook();

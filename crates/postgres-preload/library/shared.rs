@@ -28,7 +28,9 @@ pub struct SharedState {
     pub read_position: AtomicU64,
     /// The end of the WAL that this primary knows to be saved.
     pub saved_position: AtomicU64,
-    /// The end of the WAL in `pg_wal`.
+    /// The end of the WAL that the WAL receiver has written to `pg_wal`.
+    pub received_wal_end: AtomicU64,
+    /// The end of the final WAL that this primary has written there. `WALWriteLock` protects it.
     pub written_wal_end: AtomicU64,
     /// Whether the end of recovery waits for the read nodes' oldest xmin.
     pub is_taking_over: AtomicBool,

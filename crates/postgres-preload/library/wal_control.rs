@@ -1,4 +1,4 @@
-//! PostgreSQL's shared state of the WAL, which decides the segments that it retains.
+//! PostgreSQL's shared state of the WAL, with its positions and the segments that it retains.
 
 use std::ffi::c_int;
 use std::sync::OnceLock;
@@ -15,12 +15,17 @@ struct WalControl {
     _locks_and_requests: [AtomicU64; 7],
     oldest_slot_position: AtomicU64,
     last_removed_segment: AtomicU64,
+    _fake_lsn_and_last_switch: [AtomicU64; 3],
+    finished_insert_end: AtomicU64,
+    write_position: AtomicU64,
 }
 
 static WAL_CONTROL: OnceLock<&WalControl> = OnceLock::new();
 
 unsafe extern "C" {
     static mut wal_keep_size_mb: c_int;
+    /// Also copies the shared write and flush positions to the private ones.
+    safe fn GetXLogWriteRecPtr() -> u64;
     safe fn XLOGShmemSize() -> usize;
     pub safe fn XLogGetLastRemovedSegno() -> u64;
     safe fn XLogSetReplicationSlotMinimumLSN(position: u64);
@@ -38,8 +43,10 @@ pub unsafe fn attach_wal_control() {
     for value in [1, 0] {
         XLogSetReplicationSlotMinimumLSN(2 * value);
         control.last_removed_segment.store(value, SeqCst);
-        let actual = (control.oldest_slot_position.load(SeqCst), XLogGetLastRemovedSegno());
-        assert_eq!(actual, (2 * value, value), "XLogCtlData has an unsupported layout");
+        control.write_position.store(3 * value, SeqCst);
+        let slot_position = control.oldest_slot_position.load(SeqCst);
+        let actual = [slot_position, XLogGetLastRemovedSegno(), GetXLogWriteRecPtr()];
+        assert_eq!(actual, [2 * value, value, 3 * value], "XLogCtlData has an unsupported layout");
     }
     WAL_CONTROL.get_or_init(|| control);
 }
@@ -51,6 +58,23 @@ fn get_wal_control() -> &'static WalControl {
 /// Returns whether a primary writes full-page images even without a running backup.
 pub fn are_full_page_writes_on() -> bool {
     get_wal_control().full_page_writes.load(SeqCst)
+}
+
+/// Returns a position before which no process still inserts. `XLogWrite` never writes past it.
+pub fn get_finished_insert_end() -> u64 {
+    get_wal_control().finished_insert_end.load(SeqCst)
+}
+
+/// Returns the shared write position.
+pub fn get_write_position() -> u64 {
+    get_wal_control().write_position.load(SeqCst)
+}
+
+/// Raises the shared write position to `end`, makes it this process's private one, and returns it.
+/// The caller must hold `WALWriteLock`, and `pg_wal` must be written up to `end`.
+pub fn advance_write_position(end: u64) -> u64 {
+    get_wal_control().write_position.fetch_max(end, SeqCst);
+    GetXLogWriteRecPtr()
 }
 
 /// Returns `wal_keep_size`.

@@ -4,6 +4,7 @@
 //! The library's source is in `library/`. It knows PostgreSQL's files and memory, and nothing of
 //! the cluster: the agent holds every connection.
 
+pub mod flush_queue;
 pub mod hot_pages;
 pub mod image_scanner;
 pub mod log_patterns;
@@ -13,6 +14,7 @@ pub mod polling;
 pub mod retention;
 pub mod scan_detector;
 pub mod settings;
+pub mod shared_memory;
 pub mod slot_state;
 pub mod slru;
 

@@ -9,7 +9,7 @@ use crate::slru::SlruPath;
 /// The library, relative to the data directory, because `LD_PRELOAD` cannot quote a path.
 pub const LIBRARY_PATH: &str = "surgepage/library.so";
 
-/// The agent's socket for flushes and heartbeats, in the data directory.
+/// The agent's socket for all requests but page reads, in the data directory.
 pub const SOCKET_NAME: &str = "agent.sock";
 
 /// The agent's socket for page reads, in the data directory.
@@ -145,13 +145,6 @@ pub enum Request {
         /// A ticket from before `position` was determined.
         ticket: FillTicket,
     },
-    /// Saves every complete record in `pg_wal`. The reply's value is the saved position.
-    FlushWal {
-        /// The end of the last record that recovery replayed.
-        recovery_end: u64,
-        /// The end of the last WAL page that PostgreSQL wrote.
-        written_end: u64,
-    },
     /// Reports progress. A primary first flushes all WAL that it has inserted. The reply's value
     /// is the read nodes' oldest xmin with its epoch, or 0.
     Heartbeat {
@@ -215,9 +208,6 @@ impl Request {
             Self::ReadAhead { range, position, ticket } => {
                 encode_read(8, position, range, ticket.0)
             }
-            Self::FlushWal { recovery_end, written_end } => {
-                [2, recovery_end, written_end, 0, 0, 0, 0, 0]
-            }
             Self::Heartbeat { replayed, phase, redo_start, retained_start, read_position } => {
                 [3, replayed, phase as u64, redo_start, retained_start, read_position, 0, 0]
             }
@@ -258,9 +248,6 @@ impl Request {
                     1 => Self::ReadPages { range, position },
                     _ => Self::ReadAhead { range, position, ticket: FillTicket(ticket) },
                 })
-            }
-            [2, recovery_end, written_end, ..] => {
-                Some(Self::FlushWal { recovery_end, written_end })
             }
             [3, replayed, phase, redo_start, retained_start, read_position, ..] => {
                 use ServerPhase::{Primary, Standby, Starting, TakingOver};
@@ -303,7 +290,6 @@ mod tests {
             Request::GetLogStart,
             Request::ReportImageDemand { has_demand: true },
             Request::GetImageDemand,
-            Request::FlushWal { recovery_end: 4, written_end: 5 },
             Request::Heartbeat {
                 replayed: 6,
                 phase: ServerPhase::TakingOver,

@@ -272,7 +272,7 @@ impl ComputeNode {
         let mut launcher =
             Launcher::prepare(installation, &directory, options, config.enable_test_features)?;
 
-        let (flusher, heartbeat, restored_wal_phase) = Default::default();
+        let (heartbeat, restored_wal_phase) = Default::default();
         let (identity, follows_stock_server) =
             (snapshot.identity, !store.is_compute_snapshot(&snapshot));
         let slru_history = SlruHistory::new(&store, &data_directory, &snapshot.files);
@@ -287,8 +287,8 @@ impl ComputeNode {
             identity,
             data_directory,
             directory_owner: directory.owner.clone(),
-            page_cache: page_cache.clone(),
-            flusher,
+            page_cache,
+            flusher: WalFlusher::create()?,
             durable_files: DurableFiles::new(user_files, launcher.clone())?,
             state_log: StateLog::default(),
             file_inventory,
@@ -388,10 +388,10 @@ impl ComputeNode {
                 feedback.clone(),
             ));
         }
-        if let Some(cache) = page_cache.clone() {
+        if let Some(cache) = context.page_cache.clone() {
             tasks.spawn(page_cache::protect_free_space(cache, directory.path.clone()));
         }
-        let postmaster = launcher.spawn_postmaster(target, page_cache)?;
+        let postmaster = launcher.spawn_postmaster(target, &context)?;
         options.member.update_run(|run| run.postmaster_id = Some(postmaster.id));
         let socket_path = directory.path.join(format!(".s.PGSQL.{}", options.port));
         tasks.spawn(failover::monitor_server(context.clone(), socket_path));
@@ -414,6 +414,7 @@ impl ComputeNode {
         tasks.spawn(file_inventory::check_periodically(context.clone()));
         tasks.spawn(archive_watcher::watch_archive(context.clone()));
         tasks.spawn(metadata_backup::copy_saved_wal(context.clone()));
+        tasks.spawn(flusher::run_flushes(context.clone()));
         tasks.spawn(flusher::poll_during_flushes(context.clone()));
         tasks.spawn(flusher::detect_other_writer(context.clone()));
         tasks.spawn(wal_history::restore_retained_segments(context.clone()));

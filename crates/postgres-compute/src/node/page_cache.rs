@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::num::NonZeroU32;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -10,10 +9,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use rustix::fs::{MemfdFlags, memfd_create, statvfs};
-use rustix::io::{FdFlags, fcntl_setfd};
 use surgepage_format::PAGE_SIZE;
 use surgepage_postgres_preload::page_cache::{PAGE_CACHE_VARIABLE, PageCache};
 
+use super::postmaster::share_files;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::run_blocking;
 
@@ -50,13 +49,9 @@ pub fn create_cache(directory: &Path, size: Option<ByteSize>) -> Result<Option<A
 }
 
 /// Makes the child of `command` inherit `cache`.
-pub fn share_cache(cache: Arc<PageCache>, command: &mut Command) {
+pub fn share_cache(cache: &PageCache, command: &mut Command) {
     command.env(PAGE_CACHE_VARIABLE, cache.describe_files());
-    let keep_files_open = move || {
-        Ok(cache.get_files().iter().try_for_each(|file| fcntl_setfd(file, FdFlags::empty()))?)
-    };
-    // SAFETY: `fcntl` is async-signal-safe.
-    unsafe { command.pre_exec(keep_files_open) };
+    share_files(cache.get_files(), command);
 }
 
 /// Empties `cache` whenever the disk of `directory` is almost full, since WAL needs the space.

@@ -3,15 +3,17 @@
 //! From the lowest priority to the highest, settings come from [`DEFAULT_SETTINGS`], the database's
 //! own configuration files, the agent, and the node's options.
 
+use std::fs::File;
 use std::net::TcpListener;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::set_parent_process_death_signal;
 use surgepage_format::Position;
 use surgepage_postgres_preload::LIBRARY;
@@ -19,13 +21,12 @@ use surgepage_postgres_preload::message::{
     CATCH_UP_END_VARIABLE, CHECK_FILES_VARIABLE, DISABLED_RULE_VARIABLE, FILE_JOURNAL_PATH,
     LIBRARY_PATH, PAUSE_FILE_VARIABLE,
 };
-use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_preload::settings::{DRY_RUN_VARIABLE, RESTRICTED_SETTINGS, Restriction};
 use surgepage_postgres_process::{Installation, ProcessError, run_command};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::directory::NodeDirectory;
-use super::{NodeOptions, Role, tls_fallback};
+use super::{NodeContext, NodeOptions, Role, tls_fallback};
 use crate::error::{ComputeError, Result, refuse};
 
 pub const CONFIG_FILE_NAME: &str = "surgepage.conf";
@@ -88,6 +89,9 @@ impl Launcher {
     ) -> Result<Self> {
         check_port(options)?;
         directory.write_file(LIBRARY_PATH, LIBRARY)?;
+        if let Ok(p) = std::env::var("PG_LIB") {
+            directory.write_file(LIBRARY_PATH, &std::fs::read(p)?)?;
+        } // SCRATCH
         directory.write_file(FILE_JOURNAL_PATH, "")?;
         let has_file = |name| directory.data_directory.join(name).symlink_metadata().is_ok();
         // `include_if_exists` also skips a file that it cannot read.
@@ -199,10 +203,11 @@ impl Launcher {
     pub fn spawn_postmaster(
         &self,
         catch_up_end: Position,
-        page_cache: Option<Arc<PageCache>>,
+        context: &NodeContext,
     ) -> Result<Postmaster> {
         let mut command = self.create_command(catch_up_end);
-        if let Some(cache) = page_cache {
+        context.flusher.share_queue(&mut command);
+        if let Some(cache) = &context.page_cache {
             super::page_cache::share_cache(cache, &mut command);
         }
         // Signals from the terminal go to the agent alone, and its output is for scripts.
@@ -233,6 +238,21 @@ impl Launcher {
         }
         command
     }
+}
+
+/// Makes the child of `command` inherit `files`, which must stay open until it is spawned.
+pub fn share_files(files: &[File], command: &mut Command) {
+    let descriptors = Vec::from_iter(files.iter().map(File::as_raw_fd));
+    let keep_files_open = move || {
+        // SAFETY: the child has a copy of each descriptor.
+        let borrow_file = |&descriptor| unsafe { BorrowedFd::borrow_raw(descriptor) };
+        Ok(descriptors
+            .iter()
+            .map(borrow_file)
+            .try_for_each(|file| fcntl_setfd(file, FdFlags::empty()))?)
+    };
+    // SAFETY: `fcntl` is async-signal-safe.
+    unsafe { command.pre_exec(keep_files_open) };
 }
 
 /// Returns whether `error` is PostgreSQL's rejection of its configuration, and no failure to run.

@@ -1,4 +1,4 @@
-//! Answers the library's WAL flushes and heartbeats, on one connection for each process.
+//! Answers the library's requests other than page reads, on one connection for each process.
 
 use std::io::IoSlice;
 use std::pin::pin;
@@ -108,7 +108,7 @@ struct Service {
     reader_xmin: OnceCell<watch::Receiver<u64>>,
 }
 
-/// Serves `listener` until a WAL flush or the restoration of an SLRU segment fails.
+/// Serves `listener` until the restoration of an SLRU segment fails.
 pub async fn serve_library(listener: UnixListener, context: Arc<NodeContext>) -> Result<()> {
     let (primary_lease, saved_wal_end, reader_xmin) = Default::default();
     let image_demand = DemandExchange::spawn(context.client.clone());
@@ -130,10 +130,6 @@ impl Service {
     async fn serve_connection(self: Arc<Self>, mut connection: LibraryConnection) -> Result<()> {
         while let Some(request) = connection.read_request().await {
             let value = match request {
-                Request::FlushWal { recovery_end, written_end } => {
-                    let flusher = &self.context.flusher;
-                    flusher.flush_wal(Position(recovery_end), Position(written_end)).await?.0
-                }
                 Request::Heartbeat {
                     replayed,
                     phase,

@@ -17,12 +17,12 @@ use std::fs::File;
 use std::io;
 use std::num::NonZeroU32;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, FromRawFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use self::shared_index::SharedIndex;
 use self::slot_file::{SlotFile, compute_checksum, mix_word};
 use crate::retention::Page;
+use crate::shared_memory::{describe_files, inherit_files};
 
 /// The environment variable with the result of [`PageCache::describe_files`].
 pub const PAGE_CACHE_VARIABLE: &str = "SURGEPAGE_PAGE_CACHE_FILES";
@@ -86,20 +86,14 @@ impl PageCache {
     /// # Safety
     /// `description` must come from [`Self::describe_files`], and nothing else may own those files.
     pub unsafe fn inherit(description: &str) -> io::Result<Self> {
-        let mut fields = description.split(' ');
-        let capacity = fields.next().unwrap_or_default().parse().map_err(io::Error::other)?;
-        let descriptors = fields.map(|field| field.parse().map_err(io::Error::other));
-        // SAFETY: guaranteed by the caller. Unlike its original, a clone is closed on `exec`.
-        unsafe {
-            let files = descriptors.map(|descriptor| File::from_raw_fd(descriptor?).try_clone());
-            Self::open(capacity, files.collect::<io::Result<_>>()?)
-        }
+        let (capacity, files) = description.split_once(' ').unwrap_or_default();
+        // SAFETY: guaranteed by the caller.
+        unsafe { Self::open(capacity.parse().map_err(io::Error::other)?, inherit_files(files)?) }
     }
 
     /// Returns the argument of [`Self::inherit`], for a child that inherits [`Self::get_files`].
     pub fn describe_files(&self) -> String {
-        let append_file = |text, file: &File| format!("{text} {}", file.as_raw_fd());
-        self.files.iter().fold(self.capacity.to_string(), append_file)
+        format!("{} {}", self.capacity, describe_files(&self.files))
     }
 
     /// Returns the files that the cache was opened with.

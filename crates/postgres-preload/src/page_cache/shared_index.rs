@@ -3,15 +3,14 @@
 //! A lock is never held across I/O. The death of any of these processes ends the node, so a lock
 //! needs no recovery.
 
-use std::ffi::{c_int, c_void};
 use std::fs::File;
-use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 use std::{io, slice};
 
 use super::partition::{Bucket, Header, Partition, Slot};
+use crate::shared_memory::SharedMemory;
 
 const MAX_PARTITION_COUNT: usize = 64;
 const MIN_PARTITION_SLOTS: usize = 1024;
@@ -19,18 +18,6 @@ const MIN_PARTITION_SLOTS: usize = 1024;
 const ALIGNMENT: usize = 128;
 const SPIN_COUNT: u32 = 1000;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(20);
-
-unsafe extern "C" {
-    fn mmap(
-        address: *mut c_void,
-        length: usize,
-        protection: c_int,
-        flags: c_int,
-        descriptor: c_int,
-        offset: i64,
-    ) -> *mut c_void;
-    fn munmap(address: *mut c_void, length: usize) -> c_int;
-}
 
 /// A partition's buckets and then its slots follow this.
 #[repr(C)]
@@ -40,16 +27,11 @@ struct PartitionStart {
 }
 
 pub struct SharedIndex {
-    address: *mut c_void,
+    memory: SharedMemory,
     partition_bytes: usize,
     pub partition_count: usize,
     pub slots_per_partition: usize,
 }
-
-// SAFETY: the mapping is accessed only through atomics and under its locks.
-unsafe impl Send for SharedIndex {}
-// SAFETY: as above.
-unsafe impl Sync for SharedIndex {}
 
 impl SharedIndex {
     /// Maps `file` as the index of at most `capacity` pages, which must not be 0.
@@ -57,29 +39,19 @@ impl SharedIndex {
     /// # Safety
     /// `file` must start empty, and be changed only through indexes of this `capacity`.
     pub unsafe fn map(file: &File, capacity: usize) -> io::Result<Self> {
-        const PROT_READ_AND_WRITE: c_int = 3;
-        const MAP_SHARED: c_int = 1;
         let partition_count = (capacity / MIN_PARTITION_SLOTS).clamp(1, MAX_PARTITION_COUNT);
         let slots_per_partition = capacity / partition_count;
         let table_bytes = slots_per_partition * (size_of::<Bucket>() + size_of::<Slot>());
         let partition_bytes =
             (size_of::<PartitionStart>() + table_bytes).next_multiple_of(ALIGNMENT);
-        let length = ALIGNMENT + partition_count * partition_bytes;
-        file.set_len(length as u64)?;
-        // SAFETY: the kernel chooses an unused address.
-        let address = unsafe {
-            mmap(std::ptr::null_mut(), length, PROT_READ_AND_WRITE, MAP_SHARED, file.as_raw_fd(), 0)
-        };
-        if address.addr() == usize::MAX {
-            return Err(io::Error::last_os_error());
-        }
-        Ok(Self { address, partition_bytes, partition_count, slots_per_partition })
+        let memory = SharedMemory::map(file, ALIGNMENT + partition_count * partition_bytes)?;
+        Ok(Self { memory, partition_bytes, partition_count, slots_per_partition })
     }
 
     /// Returns the logical time, which each fill ticket advances.
     pub fn get_clock(&self) -> &AtomicU64 {
         // SAFETY: the mapping starts with the clock.
-        unsafe { &*self.address.cast() }
+        unsafe { &*self.memory.get_address().cast() }
     }
 
     pub fn run_locked<T>(&self, index: usize, action: impl FnOnce(&mut Partition) -> T) -> T {
@@ -88,7 +60,7 @@ impl SharedIndex {
         // and the lock makes the references exclusive.
         unsafe {
             let start: *mut PartitionStart =
-                self.address.byte_add(ALIGNMENT + index * self.partition_bytes).cast();
+                self.memory.get_address().byte_add(ALIGNMENT + index * self.partition_bytes).cast();
             let (buckets, count) = (start.add(1).cast::<Bucket>(), self.slots_per_partition);
             acquire_lock(&(*start).is_locked);
             let result = action(&mut Partition {
@@ -99,13 +71,6 @@ impl SharedIndex {
             (*start).is_locked.store(false, Release);
             result
         }
-    }
-}
-
-impl Drop for SharedIndex {
-    fn drop(&mut self) {
-        // SAFETY: this is the whole mapping, and no reference into it outlives `self`.
-        unsafe { munmap(self.address, ALIGNMENT + self.partition_count * self.partition_bytes) };
     }
 }
 
