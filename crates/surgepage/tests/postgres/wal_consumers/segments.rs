@@ -250,7 +250,8 @@ fn wal_that_the_cluster_never_had_is_an_error() -> Result<()> {
         }
         anyhow::Ok(())
     })?;
-    let primary = database.start_node(&[])?;
+    // Turning images on for the receiver would take a checkpoint, which removes the first segment.
+    let primary = database.start_node(&["-cfull_page_writes=on"])?;
     let receive_current_segment = || {
         let end =
             primary.endpoint.run_sql("select pg_logical_emit_message(false, '', '', true) - 1")?;
