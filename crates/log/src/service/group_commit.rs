@@ -55,7 +55,9 @@ impl GroupCommit {
     /// Limiting the entries in flight makes the commit rate follow what the replicas can carry: a
     /// follower's acknowledgement queues behind the frames of the previous commit.
     pub fn get_seal_time(&self, in_flight_count: u64) -> Option<Duration> {
-        let expects_writers = self.present_writer_count < self.active_writers.len();
+        // A lone writer is not paced, so a reader of the saved position does not wait for it either.
+        let writer_count = self.active_writers.len();
+        let expects_writers = writer_count > 1 && self.present_writer_count < writer_count;
         match in_flight_count {
             0 if !expects_writers => Some(Duration::ZERO),
             0 => Some(self.last_seal_time + self.interval),
@@ -84,6 +86,9 @@ mod tests {
 
         group.record_seal(now + ACTIVITY_WINDOW);
         group.record_append(now + ACTIVITY_WINDOW, WriterId(1));
+        assert_eq!(group.get_seal_time(0), Some(Duration::ZERO));
+        // The next entry has no batch of the lone writer.
+        group.record_seal(now + ACTIVITY_WINDOW);
         assert_eq!(group.get_seal_time(0), Some(Duration::ZERO));
     }
 }
