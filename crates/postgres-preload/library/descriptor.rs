@@ -101,7 +101,9 @@ impl Segment {
 impl OpenFile {
     pub fn from_path(descriptor: c_int, path: &str) -> Option<Self> {
         if path.starts_with('/') {
-            return Some(Self::External);
+            // PostgreSQL opens the control file by its absolute path. A read node writes that before
+            // it evicts a recently changed page, so a sync would stop replay.
+            return (!path.ends_with("/global/pg_control")).then_some(Self::External);
         }
         let Some(name) = path.strip_prefix("pg_wal/") else {
             let segment = Segment::from_path(descriptor, path)?;
