@@ -3,9 +3,9 @@
 use std::ffi::c_int;
 
 use crate::postgres;
+use crate::wal_control::GetCurrentReplayRecPtr;
 
 unsafe extern "C" {
-    safe fn GetCurrentReplayRecPtr(timeline: Option<&mut u32>) -> u64;
     safe fn get_backup_status() -> c_int;
 }
 

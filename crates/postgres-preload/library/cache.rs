@@ -26,6 +26,7 @@ pub type Fill = (&'static PageCache, FillTicket);
 enum InvalidationRule {
     WrittenPage,
     ReplayedPage,
+    SkippedRun,
     FileExtension,
 }
 
@@ -38,6 +39,10 @@ pub fn attach_cache() {
         Ok(cache) => drop(CACHE.set(cache)),
         Err(reason) => raise_error(reason),
     }
+}
+
+pub fn get_cache() -> Option<&'static PageCache> {
+    CACHE.get()
 }
 
 /// Returns the maximum number of cached pages.
@@ -75,6 +80,11 @@ pub fn replace_page(segment: &Segment, index: u64, page: Option<&Page>) {
 /// Runs once the read position has passed a record that changes `tags`.
 pub fn invalidate_replayed_pages(tags: impl Iterator<Item = BufferTag>) {
     tags.for_each(|tag| invalidate_page(tag.into(), InvalidationRule::ReplayedPage));
+}
+
+/// Runs once the read position has passed a run of records that change `keys`.
+pub fn invalidate_skipped_pages(keys: &[PageKey]) {
+    keys.iter().for_each(|&key| invalidate_page(key, InvalidationRule::SkippedRun));
 }
 
 /// Runs before any process can read `indexes`, by which the file grows.

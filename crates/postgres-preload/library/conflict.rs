@@ -2,6 +2,7 @@
 
 /// Returns the conflict horizon of a record that names pages, and whether the relation is a
 /// catalog. `kind` is the resource manager's id and the high bits of `xl_info`.
+#[inline]
 pub fn find_snapshot_conflict(kind: (u8, u8), main_data: &[u8]) -> Option<(u32, bool)> {
     const HEAP2: u8 = 9;
     const BTREE: u8 = 11;

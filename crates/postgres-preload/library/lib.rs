@@ -80,6 +80,7 @@ mod shared;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/shared_memory.rs"]
 mod shared_memory;
+mod skipped_runs;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/slot_state.rs"]
 mod slot_state;
@@ -99,6 +100,8 @@ mod wal_control;
 mod wal_flush;
 mod wal_history;
 mod wal_receiver;
+#[path = "../src/wal_record.rs"]
+mod wal_record;
 mod wal_sender;
 mod wal_switch;
 mod worker;

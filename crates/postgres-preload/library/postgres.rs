@@ -66,6 +66,12 @@ impl From<BufferTag> for PageKey {
     }
 }
 
+impl From<PageKey> for BufferTag {
+    fn from(PageKey { relation, fork, block }: PageKey) -> Self {
+        Self { locator: Locator(relation), fork: fork as c_int, block }
+    }
+}
+
 /// `DecodedBkpBlock`.
 #[repr(C, align(8))]
 pub struct DecodedBlock {
@@ -96,10 +102,18 @@ pub struct DecodedRecord {
 /// `XLogReaderState`.
 #[repr(C)]
 pub struct WalReader {
-    _callbacks_and_start: [u8; 48],
+    _callbacks_and_system_id: [u8; 40],
+    pub record_start: u64,
     pub record_end: u64,
-    _decoder_positions: [u8; 48],
+    _abandoned_record: [u64; 3],
+    pub decoded_start: u64,
+    pub decoded_end: u64,
+    _previous_start: u64,
     pub record: *mut DecodedRecord,
+    _decoder_buffer_and_queue_head: [usize; 6],
+    pub last_decoded_record: *mut DecodedRecord,
+    pub page: *const u8,
+    pub page_length: u32,
 }
 
 pub type RedoFunction = unsafe extern "C" fn(*mut WalReader);

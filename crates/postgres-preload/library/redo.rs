@@ -22,10 +22,11 @@ use crate::missing_database::{
 };
 use crate::postgres::{
     self, BUILTIN_RESOURCE_MANAGER_COUNT, BufferTag, DecodedBlock, INIT_FORK, Locator, LockMode,
-    MAIN_FORK, PaddedLock, RedoFunction, VISIBILITY_MAP_FORK, WalReader,
+    MAIN_FORK, Opaque, PaddedLock, RedoFunction, VISIBILITY_MAP_FORK, WalReader,
 };
 use crate::replay_delay::{check_capacity_settings, register_startup_process};
 use crate::shared::{get_catch_up_end, get_shared_state};
+use crate::skipped_runs::{forget_fork_lengths, skip_following_records};
 use crate::visibility_map::{clears_map_bits, get_map_tag};
 use crate::{full_page_writes, subtransactions, takeover_repair};
 
@@ -33,12 +34,14 @@ use crate::{full_page_writes, subtransactions, takeover_repair};
 const SHUTDOWN_CHECKPOINT: (u8, u8) = (0, 0x00);
 const XLOG_SWITCH: (u8, u8) = (0, 0x40);
 const PARAMETER_CHANGE: (u8, u8) = (0, 0x60);
+/// A commit without `xinfo`, which therefore drops no file.
+const PLAIN_COMMIT: (u8, u8) = (1, 0x00);
 const SMGR_TRUNCATE: (u8, u8) = (2, 0x20);
 const DATABASE_FILE_COPY: (u8, u8) = (4, 0x00);
 const TABLESPACE_CREATE: (u8, u8) = (5, 0x00);
 const STANDBY_LOCK: (u8, u8) = (8, 0x00);
 const RUNNING_TRANSACTIONS: (u8, u8) = (8, 0x10);
-const HEAP_INPLACE: (u8, u8) = (10, 0x70);
+pub const HEAP_INPLACE: (u8, u8) = (10, 0x70);
 const XLR_CHECK_CONSISTENCY: u8 = 0x02;
 const INVALID_PROC_NUMBER: c_int = -1;
 
@@ -78,6 +81,24 @@ pub fn handle_end_of_redo(directory: &str) {
 
 unsafe extern "C" fn redo_record(reader: *mut WalReader) {
     register_startup_process();
+    // SAFETY: the startup process passes its reader. A record without pages of this resource manager
+    // can be a segment switch or the end of a backup.
+    unsafe {
+        let record = (*reader).record;
+        let (manager, names_pages) = ((*record).resource_manager, (*record).max_block_id >= 0);
+        if !names_pages && (manager, (*record).info & 0xf0) != PLAIN_COMMIT {
+            forget_fork_lengths();
+        }
+        replay_or_skip_record(reader);
+        if names_pages || manager != XLOG_SWITCH.0 {
+            skip_following_records(reader);
+        }
+    }
+}
+
+/// # Safety
+/// `reader` must be the argument of a redo function.
+unsafe fn replay_or_skip_record(reader: *mut WalReader) {
     // SAFETY: the startup process passes its reader, whose decoded record is private to it and has
     // `max_block_id + 1` blocks.
     let (record, end, kind, blocks) = unsafe {
@@ -98,7 +119,7 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
     let mut clears_map = false;
     // No record mixes these forks with the local ones.
     if let Some(first_tag) = tags.clone().next()
-        && [MAIN_FORK, VISIBILITY_MAP_FORK].contains(&first_tag.fork)
+        && is_remote_fork(first_tag.fork)
     {
         tags.clone().for_each(extend_fork);
         if is_catching_up {
@@ -194,11 +215,22 @@ unsafe fn adapt_record(kind: (u8, u8), xid: u32, main_data: *mut u8) -> bool {
     true
 }
 
+/// Returns whether the pages of `fork` come from page servers.
+pub fn is_remote_fork(fork: c_int) -> bool {
+    [MAIN_FORK, VISIBILITY_MAP_FORK].contains(&fork)
+}
+
+/// Returns a handle that is valid until the redo of the next record.
+pub fn open_relation(locator: Locator) -> Opaque {
+    // SAFETY: the call takes no pointer.
+    unsafe { postgres::smgropen(locator, INVALID_PROC_NUMBER) }
+}
+
 /// Creates and extends the local file as the redo of a record for `tag` would.
-fn extend_fork(tag: &BufferTag) {
+pub fn extend_fork(tag: &BufferTag) {
     // SAFETY: these are the calls that redo makes, and only the startup process extends files.
     unsafe {
-        let relation = postgres::smgropen(tag.locator, INVALID_PROC_NUMBER);
+        let relation = open_relation(tag.locator);
         postgres::smgrcreate(relation, tag.fork, true);
         let block_count = postgres::smgrnblocks(relation, tag.fork);
         if tag.block >= block_count {
@@ -270,7 +302,7 @@ pub fn find_buffer(tag: &BufferTag) -> Option<c_int> {
     (index >= 0).then_some(index + 1)
 }
 
-fn get_mapping_lock(partition: u32) -> *mut PaddedLock {
+pub fn get_mapping_lock(partition: u32) -> *mut PaddedLock {
     // SAFETY: the variable is constant after shared memory has been created.
     let locks = unsafe { postgres::MainLWLockArray };
     locks.wrapping_add(postgres::BUFFER_MAPPING_LOCK_INDEX + partition as usize)
@@ -281,7 +313,7 @@ fn get_mapping_lock(partition: u32) -> *mut PaddedLock {
 fn drop_visibility_map_buffers(locator: Locator) {
     // SAFETY: no other process uses the relation before the node has caught up.
     unsafe {
-        let relation = postgres::smgropen(locator, INVALID_PROC_NUMBER);
+        let relation = open_relation(locator);
         postgres::DropRelationBuffers(relation, &mut { VISIBILITY_MAP_FORK }, 1, &mut 0);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crate::postgres;
@@ -20,18 +20,28 @@ struct WalControl {
     write_position: AtomicU64,
 }
 
+/// `XLogRecoveryCtlData`.
+#[repr(C)]
+struct RecoveryControl {
+    _latch_and_last_record: [AtomicU64; 6],
+    replay_end: AtomicU64,
+}
+
+static RECOVERY_CONTROL: OnceLock<&RecoveryControl> = OnceLock::new();
 static WAL_CONTROL: OnceLock<&WalControl> = OnceLock::new();
 
 unsafe extern "C" {
     static mut wal_keep_size_mb: c_int;
     /// Also copies the shared write and flush positions to the private ones.
     safe fn GetXLogWriteRecPtr() -> u64;
+    pub safe fn GetCurrentReplayRecPtr(timeline: Option<&mut u32>) -> u64;
     safe fn XLOGShmemSize() -> usize;
+    safe fn XLogRecoveryShmemSize() -> usize;
     pub safe fn XLogGetLastRemovedSegno() -> u64;
     safe fn XLogSetReplicationSlotMinimumLSN(position: u64);
 }
 
-/// Finds `XLogCtlData` and checks its layout, which is private to PostgreSQL.
+/// Finds both structs and checks their layouts, which are private to PostgreSQL.
 ///
 /// # Safety
 /// The caller must be `shmem_startup_hook`.
@@ -49,6 +59,21 @@ pub unsafe fn attach_wal_control() {
         assert_eq!(actual, [2 * value, value, 3 * value], "XLogCtlData has an unsupported layout");
     }
     WAL_CONTROL.get_or_init(|| control);
+    // SAFETY: as above.
+    RECOVERY_CONTROL.get_or_init(|| unsafe {
+        let name = c"XLOG Recovery Ctl".as_ptr();
+        &*postgres::ShmemInitStruct(name, XLogRecoveryShmemSize(), &mut false).cast()
+    });
+    for value in [1, 0] {
+        set_replay_end(value);
+        let actual = GetCurrentReplayRecPtr(None);
+        assert_eq!(actual, value, "XLogRecoveryCtlData has an unsupported layout");
+    }
+}
+
+/// Sets the end of the record that is being replayed.
+pub fn set_replay_end(end: u64) {
+    RECOVERY_CONTROL.get().expect("shared memory exists").replay_end.store(end, Release);
 }
 
 fn get_wal_control() -> &'static WalControl {

@@ -17,6 +17,7 @@ pub mod settings;
 pub mod shared_memory;
 pub mod slot_state;
 pub mod slru;
+pub mod wal_record;
 
 /// The shared object, for both `LD_PRELOAD` and `shared_preload_libraries`.
 pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libsurgepage.so"));
