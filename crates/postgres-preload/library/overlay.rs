@@ -52,13 +52,12 @@ pub fn read_pages(
     mut pages: Vec<&mut Page>,
 ) -> io::Result<usize> {
     wait_for_restored_pages()?;
-    pages.truncate(count_pages(segment)?.saturating_sub(first_index) as usize);
+    let page_count = count_pages(segment)?;
+    pages.truncate(page_count.saturating_sub(first_index) as usize);
     let indexes = first_index..first_index + pages.len() as u64;
     let mut is_cached = cache::read_pages(segment, first_index, &mut pages);
     let is_miss = is_cached.contains(&false);
-    if let Some(next_indexes) = read_ahead::record_read(segment, indexes.clone(), is_miss) {
-        start_read_ahead(segment, next_indexes, cache::start_fill())?;
-    }
+    read_ahead::record_read(segment, indexes.clone(), page_count, is_miss)?;
     if is_miss && read_ahead::wait_for_pages(segment.get_page_range(indexes)) {
         is_cached = cache::read_pages(segment, first_index, &mut pages);
     }
@@ -262,22 +261,21 @@ fn fetch_pages(segment: &Segment, first_index: u64, pages: &mut [&mut Page]) -> 
 }
 
 /// Requests the pages at `indexes` that are not cached, up to the first one that the file holds.
+/// Returns whether it has made a request.
 pub fn start_read_ahead(
     segment: &Segment,
     indexes: Range<u64>,
     fill: Option<Fill>,
-) -> io::Result<()> {
-    let Some((cache, ticket)) = fill else { return Ok(()) };
+) -> io::Result<bool> {
+    let Some((cache, ticket)) = fill else { return Ok(false) };
     let is_missing = |&index: &u64| !cache.contains_page(segment.get_page_key(index));
-    let Some(start) = indexes.clone().find(is_missing) else { return Ok(()) };
+    let Some(start) = indexes.clone().find(is_missing) else { return Ok(false) };
     let data_offset = segment.file.find_data(get_offset(start))?.unwrap_or(u64::MAX);
     let limit = indexes.end.min(count_pages(segment)?).min(data_offset / PAGE_BYTES as u64);
-    if let Some(last) = (start..limit).rfind(is_missing)
-        && let Some(position) = find_read_position(segment, start..last + 1)
-    {
-        read_ahead::request_pages(segment.get_page_range(start..last + 1), position, ticket);
-    }
-    Ok(())
+    let Some(last) = (start..limit).rfind(is_missing) else { return Ok(false) };
+    let range = segment.get_page_range(start..last + 1);
+    Ok(find_read_position(segment, start..last + 1)
+        .is_some_and(|position| read_ahead::request_pages(range, position, ticket)))
 }
 
 /// Returns the position at which page servers have the holes at `indexes`, unless those need

@@ -1,23 +1,29 @@
-//! Has the agent fill the cache ahead of a scan for which PostgreSQL does not prefetch.
+//! Has the agent fill the cache ahead of a scan.
+//!
+//! A backend detects its own ascending reads. The reads of a stream, such as a sequential scan, are
+//! spread over the I/O workers, and PostgreSQL keeps few of them in progress. So each long read of a
+//! worker claims the following extents, and the other workers wait for those claims.
 //!
 //! A process sends its requests without waiting, and the agent answers them in order. A failure
 //! only leaves pages out of the cache.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::io::Read;
+use std::io::{self, Read};
 use std::mem::ManuallyDrop;
 use std::ops::Range;
 
 use crate::agent::AgentSocket;
 use crate::descriptor::Segment;
 use crate::message::{MAX_PENDING_READ_AHEADS, PAGE_SOCKET_NAME, PageRange, Request};
-use crate::page_cache::{FillTicket, PageKey};
+use crate::page_cache::{EXTENT_PAGES, FillTicket, PageKey};
 use crate::scan_detector::ScanDetector;
-use crate::{cache, postgres};
+use crate::{cache, overlay, postgres};
 
 /// In pages.
 const MAX_DISTANCE: u32 = 512;
+/// A stream doubles the length of its reads while they are consecutive.
+const MIN_STREAM_READ_PAGES: u64 = 16;
 
 struct Connection {
     socket: AgentSocket,
@@ -32,12 +38,54 @@ thread_local! {
         const { ManuallyDrop::new(RefCell::new(None)) };
 }
 
-/// Records a read of the pages at `indexes`, and returns those to read ahead.
-pub fn record_read(segment: &Segment, indexes: Range<u64>, is_miss: bool) -> Option<Range<u64>> {
-    if segment.first_page.fork != postgres::MAIN_FORK || postgres::is_io_worker() {
-        return None;
+/// Records a read of the pages at `indexes`, in a file of `page_count` pages, and reads ahead.
+pub fn record_read(
+    segment: &Segment,
+    indexes: Range<u64>,
+    page_count: u64,
+    is_miss: bool,
+) -> io::Result<()> {
+    if segment.first_page.fork != postgres::MAIN_FORK {
+        return Ok(());
     }
     let max_distance = MAX_DISTANCE.min(cache::get_capacity() / 4);
+    if !postgres::is_io_worker() {
+        if let Some(next_indexes) = detect_scan(segment, indexes, is_miss, max_distance) {
+            overlay::start_read_ahead(segment, next_indexes, cache::start_fill())?;
+        }
+    } else if indexes.end - indexes.start >= MIN_STREAM_READ_PAGES {
+        claim_extents(segment, indexes.end..page_count.min(indexes.end + u64::from(max_distance)))?;
+    }
+    Ok(())
+}
+
+/// Requests the extents inside `indexes` that are neither cached nor claimed.
+fn claim_extents(segment: &Segment, indexes: Range<u64>) -> io::Result<()> {
+    let (Some(cache), extent_pages) = (cache::get_cache(), u64::from(EXTENT_PAGES)) else {
+        return Ok(());
+    };
+    for number in indexes.start.div_ceil(extent_pages)..indexes.end / extent_pages {
+        let extent = number * extent_pages..(number + 1) * extent_pages;
+        let key = segment.get_page_key(extent.end - 1);
+        if !cache.contains_page(key) && cache.get_claims().try_claim(key) {
+            // The agent releases the claim of a request.
+            let result = overlay::start_read_ahead(segment, extent, cache::start_fill());
+            if !matches!(result, Ok(true)) {
+                cache.get_claims().release_claim(key);
+                return result.map(drop);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the pages to read ahead of this process's scan.
+fn detect_scan(
+    segment: &Segment,
+    indexes: Range<u64>,
+    is_miss: bool,
+    max_distance: u32,
+) -> Option<Range<u64>> {
     let range = DETECTORS.with(|detectors| {
         let (mut detectors, descriptor) = (detectors.borrow_mut(), segment.file.0 as usize);
         if descriptor >= detectors.len() {
@@ -52,8 +100,10 @@ pub fn record_read(segment: &Segment, indexes: Range<u64>, is_miss: bool) -> Opt
     Some(range.start.into()..range.end.into())
 }
 
-pub fn request_pages(range: PageRange, position: u64, ticket: FillTicket) {
+/// Returns whether the agent has got the request.
+pub fn request_pages(range: PageRange, position: u64, ticket: FillTicket) -> bool {
     update_connection(|connection| {
+        let is_new = connection.is_none();
         let mut connection = connection.or_else(|| {
             let socket = AgentSocket::connect(PAGE_SOCKET_NAME).ok()?;
             Some(Connection { socket, pending_ranges: VecDeque::new() })
@@ -63,12 +113,20 @@ pub fn request_pages(range: PageRange, position: u64, ticket: FillTicket) {
         }
         connection.socket.write_request(Request::ReadAhead { range, position, ticket }).ok()?;
         connection.pending_ranges.push_back(range);
-        Some(connection)
-    });
+        // An agent that is short of descriptors closes a new connection, and releases no claim.
+        connection.receive_replies(usize::from(is_new && postgres::is_io_worker()))
+    })
 }
 
-/// Waits for this process's requests that overlap `range`, and returns whether there were any.
+/// Waits for the requests that overlap `range`, and returns whether there were any.
 pub fn wait_for_pages(range: PageRange) -> bool {
+    if postgres::is_io_worker() {
+        let keys =
+            [0, range.page_count as usize - 1].map(|offset| range.first_key.add_pages(offset));
+        let claims = cache::get_cache().map(|cache| cache.get_claims());
+        return claims
+            .is_some_and(|claims| keys.map(|key| claims.wait_for_release(key)).contains(&true));
+    }
     let mut reply_count = 0;
     update_connection(|connection| {
         let connection = connection?;
@@ -79,8 +137,12 @@ pub fn wait_for_pages(range: PageRange) -> bool {
     reply_count > 0
 }
 
-fn update_connection(update: impl FnOnce(Option<Connection>) -> Option<Connection>) {
-    CONNECTION.with(|connection| connection.replace(update(connection.take())));
+/// Returns whether a connection remains.
+fn update_connection(update: impl FnOnce(Option<Connection>) -> Option<Connection>) -> bool {
+    CONNECTION.with(|connection| {
+        connection.replace(update(connection.take()));
+        connection.borrow().is_some()
+    })
 }
 
 impl Connection {

@@ -4,20 +4,18 @@
 //! up to the requested end, and wakes all processes of a flush with one system call. The death of
 //! either side ends the node, so no wait has a timeout.
 
-use std::ffi::{c_int, c_long};
+use std::ffi::c_int;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::FromRawFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
-use crate::shared_memory::SharedMemory;
+use crate::shared_memory::{SharedMemory, wait_for_bits, wake_waiters};
 
 /// The environment variable with the descriptors of [`FlushQueue::get_files`].
 pub const FLUSH_QUEUE_VARIABLE: &str = "SURGEPAGE_FLUSH_QUEUE_FILES";
 
-const FUTEX_WAIT_BITSET: c_int = 9;
-const FUTEX_WAKE_BITSET: c_int = 10;
 const ALL_FLUSHES: u32 = u32::MAX;
 
 /// Positions only increase.
@@ -112,7 +110,7 @@ impl FlushQueue {
             let next_bit = get_flush_bit(state.next_flush_number.load(SeqCst));
             let is_started = state.started_end.load(SeqCst) >= end;
             let bits = if is_started { ALL_FLUSHES } else { next_bit };
-            call_futex(&state.completion_count, FUTEX_WAIT_BITSET, completion_count, bits);
+            wait_for_bits(&state.completion_count, completion_count, bits);
         }
     }
 
@@ -140,7 +138,7 @@ impl FlushQueue {
         state.completion_count.fetch_add(1, SeqCst);
         let is_last = state.requested_end.load(SeqCst) == flush.end;
         let bits = if is_last { ALL_FLUSHES } else { get_flush_bit(flush.number) };
-        call_futex(&state.completion_count, FUTEX_WAKE_BITSET, i32::MAX as u32, bits);
+        wake_waiters(&state.completion_count, bits);
     }
 
     fn get_state(&self) -> &QueueState {
@@ -165,22 +163,6 @@ pub fn create_event_file() -> io::Result<File> {
 
 fn get_flush_bit(flush_number: u32) -> u32 {
     1 << (flush_number % u32::BITS)
-}
-
-/// A wait can end early, as after a signal, so the caller checks its condition again.
-fn call_futex(word: &AtomicU32, operation: c_int, value: u32, bits: u32) {
-    unsafe extern "C" {
-        fn syscall(number: c_long, ...) -> c_long;
-    }
-    const SYS_FUTEX: c_long = if cfg!(target_arch = "x86_64") {
-        202
-    } else if cfg!(target_arch = "powerpc64") {
-        221
-    } else {
-        98
-    };
-    // SAFETY: both operations use only the word, without a timeout or a second word.
-    unsafe { syscall(SYS_FUTEX, word.as_ptr(), operation, value, 0_usize, 0_usize, bits) };
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ mod failover;
 mod file_inventory;
 mod flusher;
 mod follower;
+mod hint_bits;
 mod image_demand;
 mod lease;
 mod listener;

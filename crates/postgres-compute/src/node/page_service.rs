@@ -24,6 +24,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::MissedTickBehavior;
 
 use super::NodeContext;
+use super::hint_bits::restore_hint_bits;
 use super::listener::{ConnectionPermit, LibraryListener};
 use super::polling::poll_after_activity;
 use super::service::LibraryConnection;
@@ -140,7 +141,7 @@ impl PageReader {
             };
             self.activity.notify_one();
             match self.read_pages(range, Position(position), READ_TIMEOUT).await {
-                Ok(pages) => connection.send_reply(0, &list_contents(&pages)).await,
+                Ok(mut pages) => connection.send_reply(0, &prepare_pages(range, &mut pages)).await,
                 Err(error) => {
                     tracing::error!(?range, %error, "cannot read pages");
                     let is_retryable =
@@ -159,10 +160,13 @@ impl PageReader {
         else {
             refuse!("the library sent the unexpected request {request:?}");
         };
-        let pages = self.read_pages(range, Position(position), READ_AHEAD_TIMEOUT).await?;
+        let pages = self.read_pages(range, Position(position), READ_AHEAD_TIMEOUT).await;
         run_blocking(move || {
-            cache.fill_pages(range.first_key, &list_contents(&pages), ticket);
-            Ok(())
+            let result = pages.map(|mut pages| {
+                cache.fill_pages(range.first_key, &prepare_pages(range, &mut pages), ticket)
+            });
+            cache.get_claims().release_claim(range.first_key);
+            result
         })
         .await
     }
@@ -196,8 +200,13 @@ impl PageReader {
     }
 }
 
-/// An absent page is zeros.
-fn list_contents(pages: &[Option<Bytes>]) -> Vec<&[u8; PAGE_SIZE]> {
+/// Returns the `pages` of `range` as PostgreSQL gets them. An absent page is zeros.
+fn prepare_pages(range: PageRange, pages: &mut [Option<Bytes>]) -> Vec<&[u8; PAGE_SIZE]> {
+    for (block, page) in (range.first_key.block..=u32::MAX).zip(pages.iter_mut()) {
+        if let Some(page) = page.as_mut().filter(|_| range.first_key.fork == Fork::Main as u32) {
+            restore_hint_bits(page, block);
+        }
+    }
     let pages = pages.iter().map(|page| page.as_deref().unwrap_or(&[0; PAGE_SIZE]));
     pages.map(|bytes| bytes.as_array().expect("the client returns whole pages")).collect()
 }

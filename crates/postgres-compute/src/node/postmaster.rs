@@ -89,9 +89,6 @@ impl Launcher {
     ) -> Result<Self> {
         check_port(options)?;
         directory.write_file(LIBRARY_PATH, LIBRARY)?;
-        if let Ok(p) = std::env::var("PG_LIB") {
-            directory.write_file(LIBRARY_PATH, &std::fs::read(p)?)?;
-        } // SCRATCH
         directory.write_file(FILE_JOURNAL_PATH, "")?;
         let has_file = |name| directory.data_directory.join(name).symlink_metadata().is_ok();
         // `include_if_exists` also skips a file that it cannot read.

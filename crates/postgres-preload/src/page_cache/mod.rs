@@ -7,6 +7,7 @@
 //!   invalidates the page.
 //! - Whoever fills a page first takes a [`FillTicket`], and then decides where to read it from.
 
+mod extent_claims;
 mod partition;
 mod shared_index;
 mod slot_file;
@@ -19,6 +20,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
+pub use self::extent_claims::ExtentClaims;
 use self::shared_index::SharedIndex;
 use self::slot_file::{SlotFile, compute_checksum, mix_word};
 use crate::retention::Page;
@@ -104,6 +106,11 @@ impl PageCache {
     /// Returns the maximum number of pages.
     pub fn get_capacity(&self) -> u32 {
         self.capacity.get()
+    }
+
+    /// Returns the extents that are being read ahead for any process.
+    pub fn get_claims(&self) -> &ExtentClaims {
+        self.index.get_claims()
     }
 
     /// Returns whether the cache had the page a moment ago.

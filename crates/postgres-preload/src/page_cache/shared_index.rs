@@ -9,13 +9,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 use std::{io, slice};
 
+use super::ExtentClaims;
 use super::partition::{Bucket, Header, Partition, Slot};
 use crate::shared_memory::SharedMemory;
 
 const MAX_PARTITION_COUNT: usize = 64;
 const MIN_PARTITION_SLOTS: usize = 1024;
-/// The clock and each partition start on their own pair of cache lines.
+/// The clock, the claims and each partition start on their own pair of cache lines.
 const ALIGNMENT: usize = 128;
+const PARTITIONS_OFFSET: usize = ALIGNMENT + size_of::<ExtentClaims>();
 const SPIN_COUNT: u32 = 1000;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(20);
 
@@ -44,7 +46,8 @@ impl SharedIndex {
         let table_bytes = slots_per_partition * (size_of::<Bucket>() + size_of::<Slot>());
         let partition_bytes =
             (size_of::<PartitionStart>() + table_bytes).next_multiple_of(ALIGNMENT);
-        let memory = SharedMemory::map(file, ALIGNMENT + partition_count * partition_bytes)?;
+        let memory =
+            SharedMemory::map(file, PARTITIONS_OFFSET + partition_count * partition_bytes)?;
         Ok(Self { memory, partition_bytes, partition_count, slots_per_partition })
     }
 
@@ -54,13 +57,21 @@ impl SharedIndex {
         unsafe { &*self.memory.get_address().cast() }
     }
 
+    pub fn get_claims(&self) -> &ExtentClaims {
+        // SAFETY: the claims follow the clock, and zeros are valid for them.
+        unsafe { &*self.memory.get_address().byte_add(ALIGNMENT).cast() }
+    }
+
     pub fn run_locked<T>(&self, index: usize, action: impl FnOnce(&mut Partition) -> T) -> T {
         assert!(index < self.partition_count);
         // SAFETY: the partition is inside the mapping and aligned, zeros are valid for its types,
         // and the lock makes the references exclusive.
         unsafe {
-            let start: *mut PartitionStart =
-                self.memory.get_address().byte_add(ALIGNMENT + index * self.partition_bytes).cast();
+            let start: *mut PartitionStart = self
+                .memory
+                .get_address()
+                .byte_add(PARTITIONS_OFFSET + index * self.partition_bytes)
+                .cast();
             let (buckets, count) = (start.add(1).cast::<Bucket>(), self.slots_per_partition);
             acquire_lock(&(*start).is_locked);
             let result = action(&mut Partition {

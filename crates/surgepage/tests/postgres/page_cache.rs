@@ -20,10 +20,12 @@ struct Nodes {
 type RunScenario = fn(&Nodes) -> Result<()>;
 
 /// Each rule, a scenario that needs it, and the error without it.
-const SCENARIOS: [(&str, RunScenario, &str); 4] = [
+const SCENARIOS: [(&str, RunScenario, &str); 6] = [
     ("WrittenPage", read_page_after_write, "returned \"1\""),
-    ("ReplayedPage", read_page_after_skipped_record, "returned \"1\""),
-    ("ReplayedPage", scan_index_after_skipped_deletion, "returned \"1000\""),
+    ("ReplayedPage,SkippedRun", read_page_after_skipped_record, "returned \"1\""),
+    ("ReplayedPage,SkippedRun", scan_index_after_skipped_deletion, "returned \"1000\""),
+    ("SkippedRun", read_pages_after_skipped_run, "expected \"400\""),
+    ("ReplayedPage", read_pages_after_skipped_run, "expected \"400\""),
     ("FileExtension", scan_table_after_truncation_and_growth, "expected \"0\""),
 ];
 
@@ -116,6 +118,20 @@ fn read_updated_row(nodes: &Nodes, reader: &NodeProcess) -> Result<()> {
     check_without_buffers(session, "select n from t", "2")
 }
 
+/// Each record changes another page. PostgreSQL decodes one in each WAL page, and the library the rest.
+fn read_pages_after_skipped_run(nodes: &Nodes) -> Result<()> {
+    let session = &mut Session::connect(&nodes.read_node.endpoint)?;
+    // The scan sets the hint bits, so that each page then gets only one record.
+    nodes.run_and_replay(
+        "create table t with (fillfactor = 10) as
+             select 0 n, repeat('x', 500) from generate_series(1, 400);
+         select count(*) from t",
+    )?;
+    check_without_buffers(session, "select sum(n) from t", "0")?;
+    nodes.run_and_replay("update t set n = 1")?;
+    check_without_buffers(session, "select sum(n) from t", "400")
+}
+
 /// Only the visibility map tells the scan that the rows may be gone.
 fn scan_index_after_skipped_deletion(nodes: &Nodes) -> Result<()> {
     let session = &mut Session::connect(&nodes.read_node.endpoint)?;
@@ -164,6 +180,23 @@ fn repeated_scan_needs_no_page_server_and_writes_no_wal() -> Result<()> {
     check_without_buffers(&mut reader_session, QUERY, "20000")?;
     ensure!(plan.contains("read=") && !plan.contains("WAL:"), "{plan}");
     Ok(())
+}
+
+#[test]
+fn first_scan_of_all_visible_pages_writes_no_wal_and_hides_aborted_rows() -> Result<()> {
+    const SETTINGS: &str = "set enable_seqscan = off; set enable_bitmapscan = off";
+    const QUERY: &str = "select sum(n) from t where id between 1 and 15000";
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    database.start_node(&["-cautovacuum=off"])?.endpoint.run_sql(
+        "create table t as select generate_series(1, 20000) id, 1 n; create index on t (id);
+         vacuum t; begin; insert into t values (20001, 1); rollback; checkpoint",
+    )?;
+    let primary = database.start_node(&["-cautovacuum=off"])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    // A plan's counters omit the planner's reads of the catalog.
+    let plan = session.run_sql(&format!("{SETTINGS}; explain (analyze, wal) {QUERY}"))?;
+    ensure!(plan.contains("read=") && !plan.contains("WAL:"), "{plan}");
+    session.check_rows("select sum(n) from t where id > 0", "20000")
 }
 
 /// Scans fill the caches, with read-ahead, while transfers change the same pages.
@@ -220,4 +253,39 @@ fn range_scans_see_whole_transfers_before_and_after_a_promotion() -> Result<()> 
         (200 * round_count).to_string()
     );
     run_amcheck(read_node)
+}
+
+/// I/O workers read ahead of each scan, while replay and evictions invalidate the same pages.
+#[test]
+fn sequential_scans_see_whole_updates() -> Result<()> {
+    const SCAN: &str =
+        "select count(*), sum(n), max(abs(n)) - (select count(*) from rounds) from t";
+    const UPDATE: &str = "begin; insert into rounds default values;
+        update t set n = n + id / 8 % 2 * 2 - 1 where id % 8 = 0; commit";
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    // The table has 32 MB. With so few processes, each may pin the buffers of a long read.
+    let options = ["-cshared_buffers=16MB", "-cmax_connections=10", "-cautovacuum_worker_slots=3"];
+    let nodes = Nodes::start(&database, Some("24MiB"), "", &options)?;
+    nodes.run_and_replay(
+        "create table rounds ();
+         create table t with (fillfactor = 50) as
+             select generate_series(1, 32000) id, 0 n, repeat('x', 450)",
+    )?;
+    // This snapshot keeps pruning from cancelling the read node's scans.
+    let mut snapshot_session = Session::connect(&nodes.primary.endpoint)?;
+    snapshot_session.run_sql("begin isolation level repeatable read; select 1")?;
+    thread::scope(|scope| {
+        let endpoint = nodes.primary.endpoint.clone();
+        let writer = scope.spawn(move || endpoint.run_sql(&[UPDATE; 8].join(";")));
+        let mut sessions = [
+            Session::connect(&nodes.primary.endpoint)?,
+            Session::connect(&nodes.read_node.endpoint)?,
+        ];
+        while !writer.is_finished() {
+            sessions.iter_mut().try_for_each(|session| session.check_rows(SCAN, "32000|0|0"))?;
+        }
+        writer.join().unwrap()?;
+        nodes.run_and_replay("")?;
+        sessions.iter_mut().try_for_each(|session| session.check_rows(SCAN, "32000|0|0"))
+    })
 }
