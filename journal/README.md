@@ -100,6 +100,8 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Full-page images on demand](design/postgres/postgres-full-page-writes.md)
 - [Reading the latest commit on a read node](design/postgres/postgres-read-consistency.md)
 - [Speed of PostgreSQL compute nodes](design/postgres/postgres-compute-speed.md)
+- [The commit path of a compute node](design/postgres/postgres-commit-path.md)
+- [Skipping records on read nodes](design/postgres/postgres-skipped-records.md)
 - [PostgreSQL's files without WAL](design/postgres/postgres-files-without-wal.md)
 - [WAL records above the batch size](design/postgres/postgres-large-records.md)
 - [A page cache and read-ahead on compute nodes](design/postgres/postgres-page-cache.md)

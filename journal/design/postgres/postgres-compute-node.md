@@ -61,15 +61,15 @@ that gives up waiting after 50 ms, both tests failed.
 
 | Part | Mechanism |
 |---|---|
-| Commit | `fdatasync` of a WAL segment returns once a majority has saved every complete record, under an exclusive writer. |
+| Commit | `fdatasync` of a WAL segment returns once a majority has saved every complete record, under an exclusive writer. It [releases the WAL write lock](postgres-commit-path.md) meanwhile. |
 | Large record | A WAL record above 20 MiB, up to PostgreSQL's limit of 1 GB, is saved in parts and takes effect with the last. The agent holds two copies of it meanwhile. A new primary abandons an incomplete one, as after a stock crash, and a stream completes it. |
 | Page read | The agent has its own threads for page reads and for commits. With eight or more CPUs, they and a few backends poll briefly while their cores are otherwise idle. |
 | Overlay | A relation file is sparse, with its true length. Reading a hole asks a page server. A written page is discarded unless a rule below retains it, and a background worker punches it out when the rule ends. |
 | Page cache | PostgreSQL's processes read and fill it directly. An entry is replaced by a write, and removed by a replayed record or when its file grows to include it. A fill omits pages that changed while it ran. |
-| Read-ahead | After three ascending reads and a miss, the agent fills the cache up to 4 MiB ahead of the backend. |
+| Read-ahead | After three ascending reads and a miss, or a long read of an I/O worker, the agent fills the cache up to 4 MiB ahead of the backend. |
 | Metadata snapshot | After each checkpoint the primary archives the changed parts of its data directory, with relation files as lengths. A new node restores the newest one and runs ordinary crash recovery. `surgepage restore` carries one over. |
 | Old SLRU segments | A node starts with the newest 32 segments of each SLRU. Opening, removing or listing an older one, or taking a snapshot, waits until it is restored. A restart copies it from the previous run if its checksum matches. |
-| Redo | Recovery skips a record unless one of its pages is in shared buffers, and reads pages at exactly its replay position. Query conflicts are still resolved. |
+| Redo | Recovery [skips a record](postgres-skipped-records.md) unless one of its pages is in shared buffers, and reads pages at exactly its replay position. Query conflicts are still resolved. |
 | Promotion | It keeps the timeline, because the log cannot fork. |
 | Primary lease | A query needs confirmation, at most 50 ms old and from the log, that no other primary has opened. A new primary waits that long. |
 | Lease | A read node's lease keeps history from its replay position, and carries its oldest xmin. |

@@ -22,7 +22,7 @@ Medians of three alternating 2 s runs on 12 cores, as transactions a second and 
 The agent polls, on machines with at least 8 CPUs. Polling in the backend too shortened flushes but gained under 1% with several
 clients, for a second core, so it was not committed. `commit_delay` of 100 and 300 us changed nothing beyond the noise.
 
-Pipelining was rejected without a run. Sending WAL early does not help, because the next flush always includes the newest records.
+Pipelining was rejected without a run, and [built later](postgres-commit-path.md). Sending WAL early does not help, because the next flush always includes the newest records.
 Releasing the lock inside the sync hook lets PostgreSQL's shared write position move backwards. Waiting outside the lock, as
 synchronous replication does, lets a cancelled commit become visible before it is saved.
 

@@ -61,10 +61,24 @@ second run also has the rows above it.
 - `pg_restore` and order entry were expected to be limited by the overlay's hole punching, which has under 2% of the samples. They
   wait for WAL flushes. Evicting a dirty page needs a majority's round trip, where stock needs a local sync.
 
+## Cold scans
+
+These runs were on 12 reserved CPUs of a busy 32-core Intel VM, three of each in turn. Each query shows one change.
+
+| Query | Cause | Change | Stock | Before | After |
+|---|---|---|---|---|---|
+| Sequential scan | A process may pin only its share of the buffers, 45 pages here, so it had one or two reads of 32 pages in progress. Eight I/O workers gained nothing. | A worker's long read claims the next 4 MiB in shared memory, and the agent fills the cache. | 287-307 | 571-1,135 | 257-266 |
+| Range scan | Each page got hint bits, a WAL record and a second write to the cache. | The agent sets `HEAP_XMIN_COMMITTED` on all-visible heap pages. | 210-249 | 353-373 | 247-273 |
+| Bitmap scan | One miss for each page. | Only the hint bits apply. | 273-530 | 576-760 | 566-592 |
+
+The hint bits had been left out because they rest on one flag. But `VACUUM` sets that flag only if every tuple has the hint, and a primary's
+sequential scan already trusts it without any check. The hint does not skip the snapshot's test, so it is right on a read node too. It also
+spares page servers a rewrite of each scanned page, and read nodes its invalidation.
+
+A detector in each I/O worker cannot work, since each sees a quarter of the reads. Without claims, the others would fetch the same pages again.
+
 ## Not done
 
-- Setting hint bits on fetched all-visible pages would spare a cold scan its WAL and a second cache write. It edits pages on the
-  strength of one flag, so it was left out.
 - A miss still passes through the agent. A client in each backend would need its own connections, shard map and TLS.
 - Order entry on 3 GB filled the 24 GB disk, 14.5 GB of it with the two stock servers. The run in the manual has 1.2 GB.
 - Requests already carried the last written LSN.

@@ -4,6 +4,12 @@
 
 35-43% of reads on a read node missed a commit that had just returned, and an application could only poll LSNs itself.
 
+## Its latency
+
+Right after a commit, a read took 2.0 ms at p50 and 5.8-10 at p99. The leader held the confirming entry for the writer that had just appended,
+until a timer that rounds up to the next millisecond. It now paces entries only for two or more writers: 0.60 ms and 1.55, against 0.13 and
+0.24 under `'replica'`. Both ran on reserved CPUs of a busy machine.
+
 ## Where a statement waits
 
 The target is the log's saved position, which the leader confirms with a majority. It involves no primary, so a change of primary cannot
