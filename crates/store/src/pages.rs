@@ -148,14 +148,13 @@ impl Pages {
 
     /// Returns whether the page's base is installed.
     pub fn can_replay(&self, ordinal: Ordinal) -> bool {
-        let state =
-            self.catalog.get_shard_state(self.get_shard(self.catalog.table.get_page_id(ordinal)));
-        matches!(state, ShardState::Ready { .. } | ShardState::Backfilling { .. })
+        let shard = self.get_shard(self.catalog.table.get_page_id(ordinal));
+        self.catalog.shard_states.is_ready(shard)
+            || matches!(self.catalog.get_shard_state(shard), ShardState::Backfilling { .. })
     }
 
     pub fn is_ready(&self, ordinal: Ordinal) -> bool {
-        let shard = self.get_shard(self.catalog.table.get_page_id(ordinal));
-        matches!(self.catalog.get_shard_state(shard), ShardState::Ready { .. })
+        self.catalog.shard_states.is_ready(self.get_shard(self.catalog.table.get_page_id(ordinal)))
     }
 
     /// Returns the oldest position that a future or a waiting read can need.

@@ -24,13 +24,15 @@ pub(crate) fn check_shard(
     shard: ShardId,
     position: Position,
 ) -> Result<(), ReadError> {
-    match pages.catalog.get_shard_state(shard) {
-        ShardState::Absent => Err(ReadError::ShardAbsent),
-        ShardState::Loading { .. } | ShardState::Backfilling { .. } => Err(ReadError::ShardLoading),
-        ShardState::Ready { complete_from, .. } if position < complete_from => {
+    match pages.catalog.shard_states.find_complete_position(shard, position) {
+        Some(complete_from) if position < complete_from => {
             Err(ReadError::TooOld { oldest_readable: complete_from.max(pages.horizon) })
         }
-        ShardState::Ready { .. } => Ok(()),
+        Some(_) => Ok(()),
+        None if pages.catalog.get_shard_state(shard) == ShardState::Absent => {
+            Err(ReadError::ShardAbsent)
+        }
+        None => Err(ReadError::ShardLoading),
     }
 }
 
@@ -46,9 +48,11 @@ pub(crate) fn check_position(pages: &Pages, position: Position) -> Result<(), Re
 }
 
 /// Returns the oldest position at which a ready `shard` can be read.
+#[inline]
 pub(crate) fn get_oldest_readable(pages: &Pages, shard: ShardId) -> Position {
-    match pages.catalog.get_shard_state(shard) {
-        ShardState::Ready { complete_from, .. } => complete_from.max(pages.horizon),
-        _ => pages.received,
-    }
+    pages
+        .catalog
+        .shard_states
+        .find_complete_position(shard, pages.horizon)
+        .unwrap_or(pages.received)
 }

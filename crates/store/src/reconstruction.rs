@@ -314,7 +314,7 @@ impl Reconstruction {
     }
 
     /// Applies the next record, if there is one. Returns its cost.
-    #[inline]
+    #[inline(always)]
     pub fn apply_record(&mut self, pages: &mut Pages, page_id: PageId) -> Option<u32> {
         let record = Record::decode(&mut &self.records[self.applied_bytes..])?;
         self.applied_bytes += record.get_encoded_bytes();

@@ -132,6 +132,7 @@ impl<'a> Operation<'a> {
         output.extend_from_slice(bytes);
     }
 
+    #[inline(always)]
     pub(super) fn estimate_cost_nanos(&self) -> u32 {
         match *self {
             Self::Image(_) => 500,
@@ -142,6 +143,7 @@ impl<'a> Operation<'a> {
         }
     }
 
+    #[inline(always)]
     pub(super) fn apply(&self, page: &mut Page) {
         match *self {
             Self::Image(image) => *page = *image,

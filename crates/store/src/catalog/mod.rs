@@ -7,6 +7,7 @@ mod file_sizes;
 mod packed;
 mod packed_run;
 mod page;
+mod shard_states;
 mod size_map;
 mod table;
 mod truncations;
@@ -14,7 +15,6 @@ mod update;
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
@@ -23,6 +23,8 @@ pub(crate) use entries::CacheHandle;
 use file_sizes::FileSizes;
 pub(crate) use packed_run::{EncodedRun, PackedRun, PackedRuns};
 pub(crate) use page::{ActivePage, QueueState, Urgency, Version};
+pub use shard_states::ShardState;
+use shard_states::ShardStates;
 pub(crate) use table::{PageTable, StripeContents};
 pub(crate) use truncations::RangeDrop;
 use truncations::UnfinishedTruncations;
@@ -37,30 +39,6 @@ use crate::record::{DEFAULT_CHAIN_LIMIT_NANOS, Record};
 
 /// A page with a larger record would gain little from being packed.
 const MAX_PACKED_RECORD_BYTES: usize = 512;
-
-/// What a store holds of a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ShardState {
-    /// Nothing.
-    Absent,
-    /// The records after `start`, but not yet every page.
-    Loading {
-        /// The received position when the shard was added.
-        start: Position,
-    },
-    /// Every page, but not yet its history. Records are replayed, and reads are refused.
-    Backfilling {
-        /// The received position when the shard was added.
-        start: Position,
-    },
-    /// Every page.
-    Ready {
-        /// The received position when the shard was added.
-        start: Position,
-        /// The position back to which history was copied, unless the horizon is newer.
-        complete_from: Position,
-    },
-}
 
 /// Sums over all pages.
 #[derive(Clone, Copy, Default)]
@@ -98,7 +76,7 @@ impl PageTotals {
 }
 
 pub(crate) struct Catalog {
-    pub shard_states: Vec<ShardState>,
+    pub shard_states: ShardStates,
     pub file_sizes: FileSizes,
     pub truncations: UnfinishedTruncations,
     pub table: PageTable,
@@ -121,7 +99,7 @@ impl Catalog {
     ) -> std::io::Result<Self> {
         let expected_bytes = memory_limit_bytes.max(journal_bytes);
         Ok(Self {
-            shard_states: vec![ShardState::Absent; shard_count as usize],
+            shard_states: ShardStates::new(shard_count),
             file_sizes: FileSizes::default(),
             truncations: UnfinishedTruncations::default(),
             table: PageTable::new(expected_bytes, memory_limit_bytes)?,
@@ -141,7 +119,7 @@ impl Catalog {
 
     pub fn list_shards(&self) -> ShardSet {
         let held_states =
-            (0..).zip(&self.shard_states).filter(|(_, state)| **state != ShardState::Absent);
+            (0..).zip(self.shard_states.iter()).filter(|(_, state)| **state != ShardState::Absent);
         ShardSet(held_states.map(|(index, _)| ShardId(index)).collect())
     }
 
@@ -279,7 +257,7 @@ impl Catalog {
                 PageId::from_bytes(&first_page),
                 &Default::default(),
             ),
-            Update::SetShardState { shard, state } => self.shard_states[shard.0 as usize] = state,
+            Update::SetShardState { shard, state } => self.shard_states.set_state(shard, state),
             Update::SetFileSize { file, position, change } => {
                 self.file_sizes.insert_change((FileId(file), position), change)
             }

@@ -175,12 +175,16 @@ impl ActivePage {
         arena: &'a mut Arena,
     ) -> &'a mut [u8] {
         let length = self.buffer.get_length();
-        // A page usually gets as many records as for its last replay, and a new one is filled.
-        let predict_length = || match self.latest.content {
-            Content::ABSENT if length >= MIN_FILLING_LENGTH => FILLED_LENGTH,
-            _ => self.runs.last().map_or(0, |run| run.get_length() + run.get_length() / 8),
+        let get_expected_length = || {
+            let is_filling = length >= MIN_FILLING_LENGTH && self.latest.content == Content::ABSENT;
+            if is_filling { FILLED_LENGTH } else { 0 }
         };
-        buffers.extend_buffer(arena, (self.ordinal, &mut self.buffer), byte_count, predict_length)
+        buffers.extend_buffer(
+            arena,
+            (self.ordinal, &mut self.buffer),
+            byte_count,
+            get_expected_length,
+        )
     }
 
     /// Removes the records up to `position` from the buffer. Returns their cost.

@@ -32,7 +32,8 @@ const ARENA_BYTES_PER_RESERVED_BYTE: usize = 5;
 /// [`Buffer::length_and_class`] has the index of the block's size class above this many bits.
 const LENGTH_BITS: u32 = 24;
 
-/// A page's buffer. The default is empty, and has no block.
+/// A page's buffer. An empty one, such as the default, has no block. Its class is then the smallest
+/// one for its last length, because a page usually gets as many records as before its last replay.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Buffer {
     /// The offset of its bytes in the arena, which follows from the other fields.
@@ -235,21 +236,22 @@ impl RecordBuffers {
     }
 
     /// Lengthens `buffer` by `byte_count`, and returns the new bytes. If that needs another block and
-    /// memory is plentiful, it has room for the result of `predict_length`.
+    /// memory is plentiful, it has room for the buffer's last length and for `get_expected_length`.
     #[inline(always)]
     pub fn extend_buffer<'a>(
         &mut self,
         arena: &'a mut Arena,
         (owner, buffer): (Ordinal, &mut Buffer),
         byte_count: usize,
-        predict_length: impl FnOnce() -> usize,
+        get_expected_length: impl FnOnce() -> usize,
     ) -> &'a mut [u8] {
         let (old_length, length) = (buffer.get_length(), buffer.get_length() + byte_count);
         if length > buffer.get_capacity() {
             let has_memory =
                 ARENA_BYTES_PER_RESERVED_BYTE * self.used_bytes < arena.get_limit_bytes();
+            let last_length = get_block_bytes(buffer.get_class_index()) - OWNER_BYTES;
             let expected_length =
-                if has_memory { predict_length().min(MAX_BUFFER_BYTES) } else { 0 };
+                if has_memory { get_expected_length().max(last_length) } else { 0 };
             self.move_buffer(arena, (owner, buffer), 0, length.max(expected_length));
         }
         buffer.set_length(length);
@@ -308,6 +310,9 @@ impl RecordBuffers {
             let class = &mut self.classes[get_class_index(length)];
             self.used_bytes += class.block_bytes;
             *buffer = class.allocate_block(arena, owner, length);
+        } else {
+            buffer.length_and_class =
+                (get_class_index(old_buffer.get_length()) as u32) << LENGTH_BITS;
         }
         if kept_offset < old_buffer.get_length() {
             let Range { start, end } = old_buffer.get_range();
