@@ -81,7 +81,6 @@ def test_truncation_passes_memory_pushback_behind_2_mib_of_its_writer() -> None:
         check_promise(is_saved(truncation), "the truncation has no outcome after 5 s")
 
 
-@known_issue
 def test_truncation_passes_memory_pushback_behind_a_full_window() -> None:
     with (
         create_cluster_with_small_server(server_count=1, copies=1) as cluster,

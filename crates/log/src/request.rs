@@ -11,8 +11,8 @@ use surgepage_protocol::control::holders::{
     CancelOpenWriter, LeaseEntry, RenewWriter, RevokeLease, RevokeWriter, WithHolder, WriterEntry,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, ConfirmAppend, DeclareLogTail, OpenWriter, OpenedWriter,
-    ReleaseLease, SavedPosition,
+    AcquireLease, AnnounceBatch, CloseWriter, ConfirmAppend, DeclareLogTail, OpenWriter,
+    OpenedWriter, ReleaseLease, SavedPosition,
 };
 use surgepage_protocol::control::metadata::{MetadataRecord, SetMetadata};
 use surgepage_protocol::control::overrides::ChangeOverrides;
@@ -31,6 +31,7 @@ pub struct RequestToken(pub u64);
 #[allow(missing_docs, reason = "the protocol documents each request")]
 pub enum Request {
     Append(Append),
+    AnnounceBatch(AnnounceBatch),
     ConfirmAppend(ConfirmAppend),
     DeclareLogTail(DeclareLogTail),
     OpenWriter(WithHolder<OpenWriter>),

@@ -22,7 +22,7 @@ use surgepage_protocol::{ServiceError, WriterId};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use self::session::{OutcomeSender, Session, close_session};
+use self::session::{OutcomeSender, Session, announce_batch, close_session};
 use crate::activity::ActivityCounters;
 use crate::machines::{Outcome, Submission};
 use crate::{Client, ClientError};
@@ -208,7 +208,11 @@ impl Writer {
         // A refusal that the caller sees during the wait must still abort this batch.
         let observed_refusal_count = self.state.observed_refusal_count.load(Relaxed);
         let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES).max(1) as u32;
-        let window_slots = self.window_slots.clone().acquire_many_owned(slot_count).await;
+        let window_slots = tokio::select! {
+            biased;
+            slots = self.window_slots.clone().acquire_many_owned(slot_count) => slots,
+            never = async { Box::pin(announce_batch(self, &batch)).await } => match never {},
+        };
         let channels = self.channels.lock().expect("the lock is never poisoned");
         let (Ok(_window_slots), Some(channels)) = (window_slots, &*channels) else {
             return Err(ServiceError::Fenced { reason: "it is closed".to_owned() }.into());

@@ -1,5 +1,6 @@
 //! The task that carries a writer's window to the log leader, on a connection of its own.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,9 +9,12 @@ use std::time::Duration;
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use surgepage_format::Position;
 use surgepage_protocol::control::holders::RenewWriter;
-use surgepage_protocol::control::log::{BatchId, CloseWriter, ConfirmAppend, SavedPosition};
+use surgepage_protocol::control::log::{
+    AnnounceBatch, BatchId, CloseWriter, ConfirmAppend, SavedPosition,
+};
+use surgepage_protocol::control::metadata::HexBytes;
 use surgepage_protocol::frame::{Frame, FrameKind};
-use surgepage_protocol::message::Appended;
+use surgepage_protocol::message::{Appended, MAX_EXEMPT_BATCH_BYTES};
 use surgepage_protocol::{ServiceError, WriterId};
 use surgepage_transport::{Connection, FrameReader, TransportError, UploadState};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
@@ -18,7 +22,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::upload::UploadMonitor;
-use super::{SharedState, create_abandoned_error};
+use super::{SharedState, Writer, create_abandoned_error};
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
 use crate::machines::{Outcome, OutcomeSink, Submission, Window};
 use crate::partition_report::Caller;
@@ -75,6 +79,24 @@ async fn confirm_appends(client: Client, mut acknowledged: watch::Receiver<Confi
         if client.call_leader(&request).await.is_err_and(|error| error.is_retryable()) {
             sleep(RENEWAL_INTERVAL).await;
             acknowledged.mark_changed();
+        }
+    }
+}
+
+/// Shows the leader `batch`, which waits for the window, for as long as pushback refuses that. Only
+/// the leader can tell whether it has a truncation.
+pub(super) async fn announce_batch(writer: &Writer, batch: &[u8]) -> Infallible {
+    loop {
+        let pushback_count = writer.get_pushback_count();
+        sleep(RENEWAL_INTERVAL).await;
+        if writer.get_pushback_count() > pushback_count
+            && batch.len() as u64 <= MAX_EXEMPT_BATCH_BYTES
+        {
+            let request = AnnounceBatch { writer: writer.get_id(), batch: HexBytes::encode(batch) };
+            let client = writer.client.with_timeout(MIN_SILENCE_TIMEOUT);
+            if let Err(error) = client.call_leader(&request).await {
+                tracing::debug!(writer = %request.writer, %error, "cannot announce a batch");
+            }
         }
     }
 }

@@ -11,8 +11,8 @@ use surgepage_protocol::control::holders::{
     CancelOpenWriter, ListLeases, ListWriters, RenewWriter, RevokeLease, RevokeWriter,
 };
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, ConfirmAppend, DeclareLogTail, GetMinimumLeaseTag, GetSavedPosition,
-    OpenWriter, ReleaseLease,
+    AcquireLease, AnnounceBatch, CloseWriter, ConfirmAppend, DeclareLogTail, GetMinimumLeaseTag,
+    GetSavedPosition, OpenWriter, ReleaseLease,
 };
 use surgepage_protocol::control::metadata::{GetMetadata, SetMetadata};
 use surgepage_protocol::control::overrides::ChangeOverrides;
@@ -24,6 +24,7 @@ pub(super) fn parse_leader_request(call: &ControlCall) -> Result<Option<Request>
     Ok(Some(match call.method.as_str() {
         ReportProgress::METHOD => Request::ReportProgress(call.parse_params()?),
         GetSavedPosition::METHOD => Request::GetSavedPosition,
+        AnnounceBatch::METHOD => Request::AnnounceBatch(call.parse_params()?),
         ConfirmAppend::METHOD => Request::ConfirmAppend(call.parse_params()?),
         DeclareLogTail::METHOD => Request::DeclareLogTail(call.parse_params()?),
         OpenWriter::METHOD => Request::OpenWriter(call.parse_params()?),

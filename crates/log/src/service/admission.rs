@@ -5,7 +5,7 @@
 
 mod batch_cost;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use surgepage_controller::pushback::{
 use surgepage_format::{
     LogTail, PageId, Position, RecordFormat, RecordSink, Truncation, split_and_validate_batch,
 };
-use surgepage_protocol::control::log::DeclareLogTail;
+use surgepage_protocol::control::log::{AnnounceBatch, DeclareLogTail};
 use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::{ProtocolVersion, ServiceError, WriterId};
@@ -52,6 +52,8 @@ pub(super) struct AppendAdmission {
     /// The appends that wait for room in the replication window.
     backlog: VecDeque<(RequestToken, Append)>,
     backlog_bytes: usize,
+    /// The announced batch of each writer with delayed appends. It never enters the log.
+    announced_batches: BTreeMap<WriterId, Append>,
     /// Refusals that depend on no uncommitted state.
     pub refusals: Vec<(RequestToken, Reply)>,
 }
@@ -76,6 +78,7 @@ impl AppendAdmission {
             delayed_appends: BTreeSet::new(),
             backlog: VecDeque::new(),
             backlog_bytes: 0,
+            announced_batches: BTreeMap::new(),
             refusals: Vec::new(),
         }
     }
@@ -93,11 +96,28 @@ impl AppendAdmission {
         }
     }
 
+    /// Keeps the batch for the next [`Self::admit_appends`].
+    pub fn announce_batch(&mut self, request: AnnounceBatch) -> Result<(), ServiceError> {
+        let (writer, batch) =
+            (request.writer, request.batch.decode().map_err(ServiceError::invalid)?);
+        if self.has_delayed_append(writer) && batch.len() as u64 <= TRUNCATION_RESERVE_BYTES {
+            let batch = batch.into();
+            let append =
+                Append { writer, sequence: 0, expected_start: None, condition: None, batch };
+            self.announced_batches.insert(writer, append);
+        }
+        Ok(())
+    }
+
     /// Proposes waiting appends while replication has room and pushback allows them.
     pub fn admit_appends(&mut self, proposer: &mut Proposer, consensus: &mut Consensus) {
         let now = consensus.get_time();
         if let Some(bytes_per_second) = self.limiter.get_throttled_rate() {
             self.shares.record_throttling(now, bytes_per_second);
+        }
+        while let Some((_, append)) = self.announced_batches.pop_first() {
+            self.admit_truncation(consensus, &append, proposer);
+            proposer.seal_full_entry(consensus);
         }
         while !(self.backlog.is_empty()
             && self.delayed_appends.is_empty()
@@ -292,17 +312,18 @@ impl AppendAdmission {
         proposer: &mut Proposer,
     ) -> bool {
         let (log_end, byte_count) = (proposer.get_log_end(), append.batch.len() as u64);
-        if byte_count > TRUNCATION_RESERVE_BYTES || !self.limiter.has_space_shortage(log_end) {
+        // PostgreSQL sends nothing before its last flush is saved, so any may lead to a truncation.
+        let may_precede_truncation = is_persistent_writer(&proposer.state, append.writer)
+            && self.limiter.is_stopped_until_truncation();
+        let max_bytes =
+            if may_precede_truncation { MAX_EXEMPT_PREFIX_BYTES } else { TRUNCATION_RESERVE_BYTES };
+        if byte_count > max_bytes || !self.limiter.has_space_shortage(log_end) {
             return false;
         }
         let (start, mut contents) = (get_split_start(append, log_end), BatchContents::default());
         let result = split_within_limit(&*self.format, start, &append.batch, &mut contents);
         let BatchContents { has_truncations, page_record_count } = contents;
-        // PostgreSQL sends nothing before its last flush is saved, so any may lead to a truncation.
-        let may_free_space = has_truncations
-            || (is_persistent_writer(&proposer.state, append.writer)
-                && self.limiter.is_stopped_until_truncation());
-        if result.is_err() || !may_free_space {
+        if result.is_err() || !(has_truncations || may_precede_truncation) {
             return false;
         }
         let Some(charge_bytes) = self.check_index_budget(append, log_end) else { return false };

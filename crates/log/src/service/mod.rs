@@ -276,6 +276,10 @@ impl LeaderService {
                 let result = self.confirm_append(consensus.get_time(), request);
                 return Some(result.map(|()| Response::Done));
             }
+            Request::AnnounceBatch(request) => {
+                let result = self.admission.announce_batch(request);
+                return Some(result.map(|()| Response::Done));
+            }
             Request::DeclareLogTail(request) => {
                 admission::declare_log_tail(request, &mut self.proposer).map(|()| Response::Done)
             }

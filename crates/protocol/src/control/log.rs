@@ -101,6 +101,17 @@ pub struct DeclareLogTail {
 }
 define_method!(DeclareLogTail, "declare_log_tail", Writer, ());
 
+/// Shows the leader a batch that waits for room in its writer's window. If the batch has a truncation,
+/// the writer's delayed appends pass the limits on memory and disk space. The batch is not saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceBatch {
+    /// The session's id.
+    pub writer: WriterId,
+    /// Its records.
+    pub batch: super::metadata::HexBytes,
+}
+define_method!(AnnounceBatch, "announce_batch", Writer, ());
+
 /// Lets an empty replica that cannot write its witness vote for the first leader of a new log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CreateLog {

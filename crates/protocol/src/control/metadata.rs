@@ -148,4 +148,9 @@ impl HexBytes {
     pub fn encode(bytes: &[u8]) -> Self {
         Self(hex::encode(bytes))
     }
+
+    /// Returns the bytes.
+    pub fn decode(&self) -> Result<Vec<u8>, hex::FromHexError> {
+        hex::decode(&self.0)
+    }
 }

@@ -61,6 +61,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
     assert_eq!(
         list_names(Role::Writer),
         [
+            "announce_batch",
             "cancel_open_writer",
             "close_writer",
             "confirm_append",

@@ -79,8 +79,9 @@ fn drop_frees_a_disk_that_another_process_has_filled() -> Result<()> {
         Ok(status.problems.iter().any(|entry| entry.problem.kind == "resource_exhausted"))
     })?;
 
-    // Each of these flushes has page records and no truncation.
+    // Only the last of these flushes has a truncation.
     session.run_sql("update payments set amount = 7 where id = 1")?;
+    session.run_sql("select pg_logical_emit_message(true, 'large', repeat('x', 400000))")?;
     session.run_sql("begin; drop table audit; checkpoint; commit")?;
     let insert = "insert into staging select generate_series(1, 20000)";
     wait_until("writes resume", || Ok(session.run_sql("update payments set amount = 8").is_ok()))?;

@@ -70,6 +70,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "confirm_append" => {
             json!({"position": 1, "epoch": epoch, "batch": {"writer": 1, "sequence": 1}})
         }
+        "announce_batch" => json!({"writer": 1, "batch": "0400"}),
         "declare_log_tail" => json!({"writer": 1, "position": 0, "state": [0, 0, 0, 0]}),
         "attest_disks" => json!({"incarnations": {"0": 1}}),
         "create_log" => json!({"incarnation": 1}),

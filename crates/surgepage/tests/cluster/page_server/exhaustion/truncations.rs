@@ -115,6 +115,18 @@ async fn truncation_behind_page_records_frees_a_full_disk() {
 }
 
 #[tokio::test]
+async fn truncation_behind_a_full_window_frees_a_full_disk() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = start_with_large_file(&disk).await;
+    scenario.fill_idle_disk(&disk).await;
+    scenario.append_until_refused(|| encode_pages(0..1)).await;
+    for _ in 1..surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT {
+        drop(scenario.writer.submit(encode_pages(0..1), None).await.unwrap());
+    }
+    scenario.assert_truncation_frees_disk(&[]).await;
+}
+
+#[tokio::test]
 async fn truncation_frees_a_disk_that_another_process_filled_under_load() {
     let Some(disk) = mount_small_disk() else { return };
     let mut scenario = start_with_large_file(&disk).await;
