@@ -36,7 +36,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Shards without any copy waited before their load from the archive](archive/bug-history-known-9-archive-load-behind-peer-copies.md)
 - [A rebuild copied each truncation once for every shard](archive/bug-input-truncations-multiply-in-archive-rebuild.md)
 - [An upload in progress blocks `archive create` for good](archive/bug-late-upload-blocks-archive-create.md)
-- [A writer restarts a large batch on a link that loses packets](archive/bug-lossy-link-restarts-uploads.md)
+- [A writer restarted a large batch on a link that loses packets](archive/bug-lossy-link-restarts-uploads.md)
 - [Replicas that had moved in an outage lost an archive that returned at another URL](archive/bug-new-archive-url-after-moves-stops-log.md)
 - [A new archive was not restorable while one page server was down](archive/bug-new-archive-waits-for-dead-server.md)
 - [An export that was interrupted in its first sync could not resume](archive/bug-ops-export-resume-refused.md)

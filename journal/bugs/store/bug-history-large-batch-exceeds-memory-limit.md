@@ -27,11 +27,14 @@ every compute node needs the newest ones.
 | Write the state of pages with history to disk | Ingest, transfers, repairs and recovery would all have to wait for it. It would not cover temporary files, whose stripes and sizes are history too. |
 | **Drop the oldest history** | Chosen. If every copy overflows, those positions are unreadable on page servers before `history` has passed. |
 
-The two batches above were readable 8 and 21 s after they were saved. The history that remains still causes pushback, so the second was saved only after 60 s.
-The first version of the test expected no such wait, and failed.
+The two batches above were readable 8 and 21 s after they were saved. The history that remained still caused pushback, so the second was saved only after 60 s.
+
+With an archive, a worker now takes the same steps once a writer has waited for 1 s while history keeps its memory in the throttled range. The archive serves the dropped positions.
+The first version started at a usage of 0.95, and writers stayed stopped at 0.93: beyond the middle of that range the admitted rate is below the recent one, so it decays to nothing.
+Usage had hardly fallen with 87% of the history gone, because a page's lists of versions keep their capacity.
 
 One position is indexed in one step, so the leader refuses over 4 MiB of page records at a position. Indexing part of a position would need a commit
 to wait for the rest, or a restart to skip that part.
 
-- **Test:** `batch_whose_history_exceeds_the_memory_limit_is_readable_before_it_expires`, `smaller_server_catches_up_with_a_shorter_history`,
+- **Test:** `batches_whose_history_exceeds_the_memory_limit_are_readable_before_it_expires`, `history_that_fills_memory_stops_no_writer_if_the_archive_has_it`, `smaller_server_catches_up_with_a_shorter_history`,
   `position_whose_records_exceed_the_limit_is_refused`.

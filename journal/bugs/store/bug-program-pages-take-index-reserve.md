@@ -14,5 +14,5 @@
   changes what the limit means.
 - **Test:** `process_without_a_page_cache_releases_the_unused_pages_of_its_program`, and `new_leaders_admit_no_new_pages_once_the_reserve_is_used`.
 - **Cost:** minor faults for the code in use, only while the cache is at its minimum. Their time was not measured.
-- **Not covered:** the reported headroom still ignores the measured size, so other memory outside the store can take the reserve.
-  After the release, `VmHWM` was up to 3.2 MiB below an earlier reading, so `peak_memory_bytes` can understate a peak by that much.
+- **Other memory outside the store:** a worker subtracts from its reported headroom what the measured process lacks of it, up to 30% of the store's share.
+- **Not covered:** after the release, `VmHWM` was up to 3.2 MiB below an earlier reading, so `peak_memory_bytes` can understate a peak by that much.

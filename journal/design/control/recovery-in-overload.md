@@ -8,7 +8,7 @@ behind and refused every read for as long as the overload lasted. The loss of th
 Wiped servers had two more faults. They copied every shard that had a peer before they turned to the archive, and a burst slowed that copy to 2 MB/s.
 Shards without any copy came last: a third of the reads failed for 49 s, against 14 s without writers.
 
-## The floor
+## The floor of redo
 
 If a copy lacks D seconds of replay and writers keep the fraction f of their rate, it needs D / (1 - f). The goal was 30 s after an outage of 15 s, with f at least 0.4.
 That takes 25 s at best, and leaves 5 s for the restart, for measuring the copy, and for its warm-up.
@@ -33,7 +33,45 @@ A shard's last copy is different while it refuses reads: it leaves writers a fif
 The leader tells workers of an overload. A repair then stops waiting for spare capacity, and copies at up to 100 MB/s while reads stay fast. Its cost reaches
 writers through the limits of its two ends. An empty store first asks all its peers at once, and loads the shards that none provides from the archive.
 
-## Measurements
+## Taking versions from the peer
+
+The cap alone left no margin: of the 29.8 s that a copy was busy before it served, 28.3 s were redo. Indexing the missed log took under 0.5 s.
+But the other copy has already done that redo, and keeps a version for every 250 us of it, within `history`.
+
+| Option | Verdict |
+|---|---|
+| Index the whole backlog, and serve with long chains | Breaks the bound, and the first read of each page waits for its redo. |
+| Read the peer's pages at the copy's own position | The peer does up to 500 us of redo for each, on the core that limits writers. |
+| Take only the newest version of each page | Leaves seconds of redo to the first read of each older position. |
+| **A replay task asks the peer for one version for each of its runs, and replays the rest** | Chosen. It uses the requests and the installation of a repair, so there is no new message. Every failure falls back to redo. |
+
+A task asks only if its chain costs 60 us and most of that is redo. Oldest-first replay keeps doing its own redo while 96 tasks wait, so a slow peer idles no core.
+A version costs the copy about 30 us. So the floor for the first case below is 33,000 versions in 1 s, and it took 2.2 to 2.7 s of CPU.
+
+One writer offers records as fast as it may, and one of two one-core servers is down for 15 s. The old and the new binary ran side by side, on reserved CPUs of a 2.1 GHz Intel VM, once each.
+
+| Records, pages, bound | Serves after, s: before | Now | Writers meanwhile: before | Now |
+|---|--:|--:|--:|--:|
+| 100 us, 300, 8 MB; both copies on one CPU, so writers get 50% afterwards | 29.9 | 3.7 | 22% | 38% |
+| 100 us, 80,000, 8 MB | 29.8 | 10.7 | 41% | 75% |
+| 20 us, 80,000, 30 MB; with versions alone | Not in 35 | Not in 35 | 100% | 89% |
+| The same, with the rate of the next section | | 21.9 | | 44% |
+
+Cold pages gain little. The peer drops a version that is under 250 us from its neighbors, and its newest one is past the copy's bound. In the last case a fifth of the images came from the peer.
+
+## The rate of a copy at its bound
+
+The third case above is the brief's own, and it never recovered. A copy at its bound has the whole bound's records on each page, so it passes over all its pages
+for 6 s while its applied position hardly moves, and then jumps by 20 MB. The leader took it for slow, except just after a jump.
+A worker now also reports its received position less its pending cost in log bytes, which advances evenly.
+
+With reads, and every answer checked: `overload.toml --scale 0.02 --time-scale 0.06 --data-scale 0.0003 --no-archive --faults faults/crash-in-overload.toml`
+recovered in 23.7 s. Writers had 2.0 of their 4.4 MB/s, and 1.8 in the slowest seconds. No read failed when the other copy was killed. That is one run, at 4% steal.
+
+**What stands in the way.** In the third case, 18.9 of 21.5 busy seconds are still the copy's own replay. The floor is one version for each changed page, 80,000 in 2.4 s.
+Reaching it needs a store that accepts a version ahead of its received position, and then keeps the records before it only as history.
+
+## Measurements of the cap
 
 One writer offers records of 100 us as fast as it may, to servers of one core, in memory, on a 32-core VM at a load average of 35 to 50. One run each.
 
@@ -57,6 +95,9 @@ Three further runs took 6 to 8 s. The bound of these runs is 2 MB, so writers st
 Ten of 100 servers were wiped at once, in a burst of 3.5 MB/s with 2,500 reads a second, on 12 CPUs at a load average of 80. Each of the 4,096 shards had two copies again
 within 7.6 s, in one run. That cluster held only 150 MB of pages.
 
+With 2.4 GB of pages and the same load, all ten served again after 1.0 to 1.2 s, and no read failed. Some shards had lost both copies, and came from the archive. The worst second's p99 was 51 ms.
+That is one run on 12 CPUs, at 2.4% steal, of `month-end.toml --scale 0.01 --time-scale 0.04 --data-scale 0.0008 --page-servers 100`. It needs 27 GB in memory.
+
 `faults/peak.toml` on the full-rate run's options, with `--scale 0.7 --data-scale 0.0035 --tls`, has no valid run. Every answer was right in both attempts.
 
 | Attempt | Result |
@@ -78,6 +119,7 @@ The first had 0.5 s of pushback, `replay_cpu`, 2 s after a slow disk had healed.
 
 ## Not solved
 
+- The peer has no versions before `history`, so a copy redoes the earlier part of a longer outage itself.
 - A copy that rejoins at a sustained load can slow writers briefly, as above.
 - An empty store does not index the log while it loads from the archive. As a shard's last copy, it stops writers once they have used up the lag bound.
 - A serving worker that takes over shards without a copy shares its core between their load and its writers.

@@ -14,7 +14,31 @@ the backlog has only the remaining memory, and at least 1/16 of the store's.
 
 A truncation keeps a version of each page for `history`, so it takes memory before it frees any.
 
-**Not solved: PostgreSQL.** A primary holds its WAL write lock until a flush is saved. Once any flush is stopped, the commit record of a later `DROP TABLE` stays in
-its WAL buffers, where neither the compute node nor the leader can see it. So no larger window or reserve helps. Letting every flush through would spend the reserve before
-an operator acts. The remedy that remains is PostgreSQL's own: fail the extension of relations with `ENOSPC` while a page server's disk is nearly full, so that the log never has to stop.
-That needs a signal from the leader to the preloaded library, and is not built.
+The leader remembers 64 outcomes for each writer, so a 65th batch cannot be sent. A client whose full window is pushed back therefore announces
+the waiting batch twice a second. If that has a truncation, the leader admits the window.
+
+## PostgreSQL
+
+A primary sends no WAL until its last flush is saved. Once any flush is stopped, the commit record of a later `DROP TABLE` stays in its WAL
+buffers, where neither the compute node nor the leader can see it. So no larger window helps.
+
+| Option | Verdict |
+|---|---|
+| Let every flush use the reserve | Not enough. A bulk load has up to 32 MB in flight, and the reserve is 8 MB for each worker. |
+| Fail writes whenever memory or disk space slows writers | Rejected. History and backlog cause that too, and go away by themselves, so a burst would get errors instead of delays. |
+| Delay statements instead of flushes | Rejected. They wait with their table locks, which the `DROP` needs. |
+| **Fail the extension of tables with `ENOSPC` before live pages can stop the log** | Chosen. It is what stock PostgreSQL does on a full disk. |
+
+Only new pages take space for good. A worker reports a `full_resource` when under 15% of its store's memory remains for the index, or under 2.5% of its disk
+(at least 64 MB for each worker) would be free after replay and expiry. It counts only half of its history and journal as free, since the journal keeps a copy of the index.
+The leader names such a worker in its reply to the primary's report, unless the worker will be excluded for a copy with space. The agent then keeps a file
+that the library tests at each extension. The heartbeat cannot carry the signal, because it flushes WAL first.
+
+Catalogs and a relation's first 32 pages still grow, because `TRUNCATE` needs them. So does an index under an exclusive lock, where the library lets no I/O fail.
+
+Another process can fill the disk at once. After 2 s without an admitted append, the primary's flushes then count as truncations, and use the reserve.
+
+## Not solved
+
+- Updates can spend that reserve before the `DROP`. Refusing them needs a hook in the executor, and would not stop autovacuum.
+- A native writer's truncation behind a batch that cannot fit. No order of admission saves both.
