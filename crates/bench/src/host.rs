@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use surgepage_disk::Operation;
+use surgepage_disk::{Operation, compute_steal_fraction, read_cpu_ticks, subtract_ticks};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::disk_probe::DiskProbe;
@@ -98,56 +98,9 @@ fn start_probe(
     })
 }
 
-/// One CPU's time, in clock ticks.
-#[derive(Clone, Copy, Debug)]
-pub struct CpuTicks {
-    steal: u64,
-    total: u64,
-}
-
-/// Reads the time counters of `cpus`.
-pub fn read_cpu_ticks(cpus: &[usize]) -> io::Result<Vec<CpuTicks>> {
-    Ok(parse_cpu_ticks(&std::fs::read_to_string("/proc/stat")?, cpus))
-}
-
-fn parse_cpu_ticks(table: &str, cpus: &[usize]) -> Vec<CpuTicks> {
-    // The later columns are guest time, which user time already includes.
-    const STEAL_COLUMN: usize = 7;
-    let parse_row = |row: &str| {
-        let (cpu, columns) = row.strip_prefix("cpu")?.split_once(' ')?;
-        cpu.parse().ok().filter(|cpu| cpus.contains(cpu))?;
-        let mut counts = columns.split_whitespace().flat_map(str::parse::<u64>);
-        let total = counts.clone().take(STEAL_COLUMN + 1).sum();
-        Some(CpuTicks { steal: counts.nth(STEAL_COLUMN)?, total })
-    };
-    table.lines().filter_map(parse_row).collect()
-}
-
-fn subtract_ticks(last: &[CpuTicks], first: &[CpuTicks]) -> impl Iterator<Item = CpuTicks> {
-    last.iter().zip(first).map(|(last, first)| CpuTicks {
-        steal: last.steal.saturating_sub(first.steal),
-        total: last.total.saturating_sub(first.total),
-    })
-}
-
-/// Returns the share of the CPU time between two readings that the host withheld.
-pub fn compute_steal_fraction(last: &[CpuTicks], first: &[CpuTicks]) -> f64 {
-    let steal: u64 = subtract_ticks(last, first).map(|ticks| ticks.steal).sum();
-    let total: u64 = subtract_ticks(last, first).map(|ticks| ticks.total).sum();
-    steal as f64 / total.max(1) as f64
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn steal_is_a_share_of_the_selected_cpus() {
-        let first = "cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 0 0 0 0 0 0 0 0 0 0\ncpu1 1 0 0 0 0 0 0 5 0 0";
-        let last = "cpu0 0 0 0 0 0 0 0 90 0 0\ncpu1 51 0 8 40 0 0 0 7 30 0\nintr 1 2";
-        let [first, last] = [first, last].map(|table| parse_cpu_ticks(table, &[1]));
-        assert_eq!(compute_steal_fraction(&last, &first), 0.02);
-    }
 
     #[test]
     fn stall_counts_in_every_second_that_it_overlaps() {

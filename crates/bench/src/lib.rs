@@ -35,7 +35,6 @@ pub use cpus::CpuLayout;
 pub use demo::plan_demo;
 pub use error::BenchError;
 pub use faults::Action;
-pub use host::{CpuTicks, compute_steal_fraction, read_cpu_ticks};
 pub use options::{Options, Scales};
 pub use report::Report;
 pub use run::run_workload;

@@ -18,6 +18,7 @@ mod read_ahead;
 mod removal;
 mod request;
 mod ring;
+mod steal;
 mod usage;
 mod window;
 
@@ -31,5 +32,8 @@ pub use queue::Disk;
 pub use read_ahead::ReadAhead;
 pub use removal::remove_file_gradually;
 pub use request::{Completion, Priority, Request};
+pub use steal::{
+    CpuTicks, compute_granted_percent, compute_steal_fraction, read_cpu_ticks, subtract_ticks,
+};
 pub use surgepage_format::{AlignedBuffer, BLOCK_BYTES};
 pub use usage::{get_process_usage, get_thread_cpu_time, limit_heap_retention};

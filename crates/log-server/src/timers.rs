@@ -2,13 +2,30 @@
 
 use std::time::Duration;
 
+use surgepage_disk::{compute_granted_percent, read_cpu_ticks};
 use surgepage_log::{Replica, TICK_INTERVAL};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::LogHandle;
 
+/// A shorter shortage of CPU time is not worth a handover.
+const STEAL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Tells the replica how much CPU time the hypervisor grants. It ends if `/proc/stat` is unreadable.
+async fn sample_steal(handle: LogHandle) {
+    let mut previous_ticks = Vec::new();
+    while let Ok(ticks) = read_cpu_ticks(&[]) {
+        let percent = compute_granted_percent(&ticks, &previous_ticks);
+        handle.step_replica(|driver| driver.replica.set_granted_cpu_percent(percent));
+        previous_ticks = ticks;
+        sleep(STEAL_INTERVAL).await;
+    }
+    handle.step_replica(|driver| driver.replica.set_granted_cpu_percent(None));
+}
+
 /// Ticks the replica, polls it when it asks for that, and logs changes of its role.
 pub(crate) async fn run_timers(handle: LogHandle) {
+    tokio::spawn(sample_steal(handle.clone()));
     let (mut next_tick_time, mut logged_role) = (Instant::now(), None);
     loop {
         let deadline = handle.step_replica(|driver| {

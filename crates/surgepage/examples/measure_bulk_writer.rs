@@ -16,10 +16,10 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Parser;
 use futures_util::future::try_join_all;
-use surgepage_bench::{compute_steal_fraction, read_cpu_ticks};
 use surgepage_client::native::{Operation, encode_record};
 use surgepage_client::{Bytes, Client, ClusterConfig, PageId, Writer};
 use surgepage_disk::pin_thread;
+use surgepage_disk::{compute_steal_fraction, read_cpu_ticks};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
 use tokio::task::JoinSet;
 

@@ -41,6 +41,11 @@ const BACKOFF_WINDOW: Duration = Duration::from_secs(600);
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF_EXPONENT: usize = 8;
 
+/// A slow CPU gets this many times less of the time that it asks for than a follower's.
+const MIN_GRANTED_CPU_RATIO: u8 = 2;
+/// From this many recent leader changes on it causes no handover, since each delays those for faults.
+const MAX_CHANGES_FOR_SLOW_CPU: usize = 4;
+
 /// Why a leader hands over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HandoverCause {
@@ -52,10 +57,15 @@ pub enum HandoverCause {
     SlowLink,
     /// The followers commit long before its own disk has synced.
     SlowDisk,
+    /// Its hypervisor withholds much more CPU time than a follower's. Unlike a busy CPU, that does
+    /// not move with the leadership.
+    SlowCpu,
 }
 
 #[derive(Default)]
 pub(crate) struct HandoverPolicy {
+    /// This machine's [`LeaderHealth::granted_cpu_percent`].
+    pub granted_cpu_percent: Option<u8>,
     /// The time and the commit index of each tick in the latest window.
     ticks: VecDeque<(Duration, u64)>,
     /// When the disk last kept up with the commits of this replica as the leader.
@@ -167,25 +177,35 @@ impl HandoverPolicy {
         are_most_servers_silent: impl FnOnce() -> bool,
     ) -> Option<(HandoverCause, Vec<ReplicaId>)> {
         let recent_changes = self.change_times.iter().filter(|time| now - **time < BACKOFF_WINDOW);
-        let backoff = MIN_BACKOFF * (1 << recent_changes.count());
-        if self.ticks.len() < MIN_TICK_COUNT || now < *self.change_times.front()? + backoff {
+        let change_count = recent_changes.count();
+        if now < *self.change_times.front()? + MIN_BACKOFF * (1 << change_count) {
             return None;
         }
-        let list_witnesses = |has_observed: fn(&LeaderHealth) -> bool| {
+        let list_witnesses = |has_observed: &dyn Fn(&LeaderHealth) -> bool| {
             let is_witness = |peer: &_| self.find_observation(now, *peer).is_some_and(has_observed);
             Vec::from_iter(peers.iter().copied().filter(is_witness))
         };
-        let witnesses = list_witnesses(|health| health.has_partitioned_writers);
+        let witnesses = list_witnesses(&|health| {
+            let percents = self.granted_cpu_percent.zip(health.granted_cpu_percent);
+            percents.is_some_and(|(own, other)| own < other / MIN_GRANTED_CPU_RATIO)
+        });
+        if !witnesses.is_empty() && change_count < MAX_CHANGES_FOR_SLOW_CPU {
+            return Some((HandoverCause::SlowCpu, witnesses));
+        }
+        if self.ticks.len() < MIN_TICK_COUNT {
+            return None;
+        }
+        let witnesses = list_witnesses(&|health| health.has_partitioned_writers);
         if !witnesses.is_empty() && now - self.last_writer_time >= WRITER_SILENCE_TIMEOUT {
             return Some((HandoverCause::WriterPartition, witnesses));
         }
-        let witnesses = list_witnesses(|health| health.has_partitioned_worker);
+        let witnesses = list_witnesses(&|health| health.has_partitioned_worker);
         if !witnesses.is_empty() && are_most_servers_silent() {
             return Some((HandoverCause::PageServerPartition, witnesses));
         }
         // With fewer witnesses, the other followers still give the leader a fast quorum.
         // Only the sender of lost packets counts them.
-        let observers = list_witnesses(|health| health.is_link_slow);
+        let observers = list_witnesses(&|health| health.is_link_slow);
         let mut witnesses = peers.to_vec();
         witnesses.retain(|peer| observers.contains(peer) || links.is_lossy(now, *peer));
         if 2 * witnesses.len() > peers.len() && now - self.overload_time >= LONG_WINDOW {

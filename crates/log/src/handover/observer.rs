@@ -50,12 +50,11 @@ impl LeaderObserver {
         required_peer_count: usize,
     ) -> LeaderHealth {
         LeaderHealth {
-            commit_index: 0,
             term,
-            is_leaderless: false,
             is_link_slow: self.links.is_faulty(now, leader, required_peer_count),
             has_partitioned_writers: now < self.writer_reports[1].1,
             has_partitioned_worker: now < self.worker_report_expiry,
+            ..LeaderHealth::default()
         }
     }
 }

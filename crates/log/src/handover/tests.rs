@@ -20,6 +20,8 @@ struct Conditions {
     lost_segment_counts: [u32; 2],
     tick_interval_millis: u64,
     disk_delay_millis: u64,
+    /// Of the leader, and then of each follower.
+    granted_cpu_percents: [Option<u8>; 3],
     reporters: &'static [PartitionReporter],
     is_writer_heard: bool,
     are_most_servers_silent: bool,
@@ -32,6 +34,7 @@ const HEALTHY: Conditions = Conditions {
     lost_segment_counts: [0, 0],
     tick_interval_millis: 10,
     disk_delay_millis: 0,
+    granted_cpu_percents: [Some(100); 3],
     reporters: &[],
     is_writer_heard: true,
     are_most_servers_silent: false,
@@ -39,6 +42,11 @@ const HEALTHY: Conditions = Conditions {
 const SLOW_LINK: Conditions = Conditions { leader_round_trip_millis: [50, 50], ..HEALTHY };
 const LOSSY_LINK: Conditions = Conditions { lost_segment_counts: [5, 5], ..HEALTHY };
 const SLOW_DISK: Conditions = Conditions { disk_delay_millis: 50, ..HEALTHY };
+const SLOW_CPU: Conditions = Conditions {
+    granted_cpu_percents: [Some(27), Some(40), Some(95)],
+    tick_interval_millis: 20,
+    ..HEALTHY
+};
 const WRITER_PARTITION: Conditions =
     Conditions { reporters: &[Writer(1), Writer(2)], is_writer_heard: false, ..HEALTHY };
 
@@ -75,9 +83,13 @@ fn list_handovers(fault: Conditions, fault_millis: u64) -> Vec<(u64, HandoverCau
             policy.add_observation(
                 now,
                 FOLLOWERS[index],
-                observer.assess_leader(now, LEADER, 1, 1),
+                LeaderHealth {
+                    granted_cpu_percent: conditions.granted_cpu_percents[1 + index],
+                    ..observer.assess_leader(now, LEADER, 1, 1)
+                },
             );
         }
+        policy.granted_cpu_percent = conditions.granted_cpu_percents[0];
         if conditions.is_writer_heard {
             policy.add_writer_request(now);
         }
@@ -85,7 +97,8 @@ fn list_handovers(fault: Conditions, fault_millis: u64) -> Vec<(u64, HandoverCau
             policy.add_tick(now, Some(1), millis, Some(millis - conditions.disk_delay_millis));
             let decision = policy
                 .find_successors(now, &FOLLOWERS, &links, || conditions.are_most_servers_silent);
-            if let Some((cause, _)) = decision {
+            if let Some((cause, successors)) = decision {
+                assert!(cause != HandoverCause::SlowCpu || successors == FOLLOWERS[1..]);
                 policy.add_leader_change(now);
                 handovers.push((millis - FAULT_START_MILLIS, cause));
             }
@@ -103,6 +116,7 @@ fn faulty_leader_hands_over_within_a_second() {
         (server_partition, HandoverCause::PageServerPartition),
         (SLOW_LINK, HandoverCause::SlowLink),
         (SLOW_DISK, HandoverCause::SlowDisk),
+        (SLOW_CPU, HandoverCause::SlowCpu),
     ] {
         let (millis, cause) = list_handovers(fault, 10_000)[0];
         assert!(millis <= 1000 && cause == expected_cause, "{cause:?} after {millis} ms");
@@ -128,6 +142,8 @@ fn leader_stays_through_overload_and_the_faults_of_others() {
         Conditions { lost_segment_counts: [20, 0], ..HEALTHY },
         Conditions { lost_segment_counts: [1, 1], ..HEALTHY },
         Conditions { jitter_millis: 15, ..HEALTHY },
+        Conditions { granted_cpu_percents: [Some(27), Some(50), None], ..SLOW_CPU },
+        Conditions { granted_cpu_percents: [None, Some(100), Some(100)], ..SLOW_CPU },
         Conditions { tick_interval_millis: 20, ..SLOW_LINK },
     ] {
         assert_eq!(list_handovers(fault, 60_000), [], "{fault:?}");
@@ -141,6 +157,7 @@ fn handovers_that_do_not_help_back_off() {
     let handovers = list_handovers(SLOW_LINK, 300_000);
     let gap_seconds = handovers.windows(2).map(|pair| (pair[1].0 - pair[0].0) / 1000);
     assert_eq!(Vec::from_iter(gap_seconds), [1, 2, 4, 8, 16, 32, 64, 64, 64]);
+    assert_eq!(list_handovers(SLOW_CPU, 300_000).len(), 3);
 }
 
 #[test]

@@ -20,11 +20,12 @@ impl Replica {
             handover.find_successors(now, &consensus.peer_ids, &leader_observer.links, || {
                 service.are_most_servers_silent(now)
             })?;
-        let is_link_faulty = cause == HandoverCause::SlowLink;
-        consensus.start_transfer(if is_link_faulty { 0 } else { settled_index }, |id| {
+        // Such a leader may be too slow to send the rest of the log in time.
+        let is_sending_slow = matches!(cause, HandoverCause::SlowLink | HandoverCause::SlowCpu);
+        consensus.start_transfer(if is_sending_slow { 0 } else { settled_index }, |id| {
             successors.contains(&id)
         });
-        if is_link_faulty {
+        if is_sending_slow {
             consensus.resign_on_transfer_timeout();
         }
         if is_leading(consensus) {
@@ -57,7 +58,17 @@ impl Replica {
             term,
             self.consensus.peer_ids.len() / 2,
         );
-        LeaderHealth { commit_index: self.get_log().get_commit().index, ..health }
+        let granted_cpu_percent = self.handover.granted_cpu_percent;
+        LeaderHealth {
+            commit_index: self.get_log().get_commit().index,
+            granted_cpu_percent,
+            ..health
+        }
+    }
+
+    /// Takes the latest value of this machine's [`LeaderHealth::granted_cpu_percent`].
+    pub fn set_granted_cpu_percent(&mut self, percent: Option<u8>) {
+        self.handover.granted_cpu_percent = percent;
     }
 
     /// Takes the result of [`Self::assess_leader`] on `peer`, and the `sample` that fetched it.

@@ -57,6 +57,8 @@ pub struct LeaderHealth {
     pub has_partitioned_writers: bool,
     /// Whether a worker reaches it, but not the leader.
     pub has_partitioned_worker: bool,
+    /// How much of the CPU time that its own machine asks for the hypervisor grants, if that is known.
+    pub granted_cpu_percent: Option<u8>,
 }
 
 /// The TCP segments with data that one connection has sent so far. Both counts wrap around.

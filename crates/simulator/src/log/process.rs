@@ -112,5 +112,6 @@ fn get_counter_name(cause: HandoverCause) -> &'static str {
         HandoverCause::PageServerPartition => "handover: partition from page servers",
         HandoverCause::SlowLink => "handover: slow link",
         HandoverCause::SlowDisk => "handover: slow disk",
+        HandoverCause::SlowCpu => "handover: slow CPU",
     }
 }

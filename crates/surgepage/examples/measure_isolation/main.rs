@@ -21,8 +21,8 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use surgepage_bench::{compute_steal_fraction, read_cpu_ticks};
 use surgepage_disk::pin_thread;
+use surgepage_disk::{compute_steal_fraction, read_cpu_ticks};
 use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
 use tokio::time::{sleep, timeout};
 
