@@ -43,6 +43,20 @@ missed packet loss and most jitter.
 One handover in six lost its election and stopped writes for 0.54 s: group commit sealed an entry
 after the successor was notified. A graceful stop had the same race. The entry is now sealed first.
 
+## A leader whose host withholds its CPU
+
+On [40 page server machines](../../measurements/where-the-time-goes-on-many-machines.md), one log machine got a quarter of the CPU time that it asked
+for, over five minutes. While it led, the log ran at 43 MB/s and a follower was 89% idle. With that follower as the leader, the same machines saved 129.
+
+| Signal | Verdict |
+|---|---|
+| Missed ticks, or time in the run queue | Rejected. An overload causes them on any leader. |
+| Steal as a share of all time | Rejected. A follower has less work, and so less steal. |
+| Steal as a share of the time that the machine asks for | Chosen. That machine had 74% as the leader and 73% as a follower. |
+
+The first window was 5 s. Among three equally noisy machines it moved the leader twice in 31 s, for no gain, so it is now 15 s.
+**The gain has not been measured:** when the rule was ready, the slow machines had recovered. The 15 s window has not fired on real machines.
+
 ## Elections on slow disks
 
 One restart of every node had stopped writes for 8.2 s: the first leader lost its followers. Three replicas in simulated
@@ -116,12 +130,13 @@ A leader hands over to a follower, and logs the cause, when:
 | `PageServerPartition` | Most page servers are silent, and one of them reaches a follower. |
 | `SlowLink` | Most of its links lose 2% of their packets, or take at least 20 ms and 8 times the round trip between the followers. It resigns if the handover takes over 0.45 s. |
 | `SlowDisk` | For 1 s, its disk trails the commits by 40 ms. |
+| `SlowCpu` | Over 15 s, its hypervisor grants under half the share of requested CPU time that a follower's does. The last ten minutes had fewer than four leader changes. |
 
 One client never moves the leader: after about 0.6 s its writers go through a follower, until the direct link works again.
 `status` names a follower with such a link or disk (`slow_follower`).
 
 A silent leader is replaced after 0.17 s if its entries had arrived without a gap of 50 ms for 2 s, and otherwise after 0.45 to 0.6 s.
-A leader that is short of CPU stays. Each leader change in the last ten minutes doubles the wait for the next, from 0.5 to 64 s.
+A leader that is short of CPU for any other reason stays. Each leader change in the last ten minutes doubles the wait for the next, from 0.5 to 64 s.
 
 ## Gray faults and false alarms, on an 8-core VM
 
