@@ -162,6 +162,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A client that alone could not reach the leader lost or could not open its exclusive writer](log/bug-record-exclusive-open-not-forwarded.md)
 - [A refused replacement cuts off a healthy replica](log/bug-record-refused-replace-takes-effect.md)
 - [Two majorities after a replacement](log/bug-record-replace-replica-split-brain.md)
+- [Refused appends filled the leader's link](log/bug-refused-appends-fill-the-leaders-link.md)
 - [A renewal moved a lease behind reclaimed history](log/bug-renewal-moves-lease-behind-history.md)
 - [A replaced log replica uploaded a segment of lost records after a forced recovery](log/bug-replaced-replica-uploads-lost-records.md)
 - [Frequent leader changes kept retention from running](log/bug-retention-starved-by-leader-changes.md)

@@ -4,6 +4,7 @@
 //! output, so no input waits for a thread switch. One thread writes and syncs the segments, and
 //! one carries the traffic between replicas, which so never queues behind that of clients.
 
+mod append_queue;
 mod archive;
 mod archive_link;
 mod connection;

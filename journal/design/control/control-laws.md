@@ -35,7 +35,7 @@ between bursts, at the start of one, and on a busy core.
 |---|---|
 | Ingest rate | Turns the distance to the bound into time. It is smoothed over `L / 12`, so shorter pulses do not reach the pace. After a burst, replay continues for 35% of the fall in the rate, which regains headroom. |
 | Backlog | Records younger than a quarter of `max_record_age` get no pace until the predicted peak lag is 84 to 88%, so a burst that fits is absorbed. That start is up to 40 points earlier if the log of that time is two to four bounds. They get the full pace once the backlog outgrows memory, or takes 30% of it and grows fast enough to fill it 1.3 times before the bound, or redo alone needs over 90% of the core. Pinned memory above 50% adds pace. |
-| Reads that waited | While writers are slowed and 0.8% of reads wait over 4 ms for a disk that replay keeps busy, replay gives up as much as 30% of its rate. That keeps it below a device's quota. If it does not help within 3 s, it ends for 30 s. Records are spilled only while replay writes 1.25 images for each disk read of a client or the core is 70% busy, and are otherwise evicted by replay. If reads of spilled records still fill the disk, replay has no budget until they are fast again. |
+| Reads that waited | While the worker itself slows writers and 0.8% of reads wait over 4 ms for a disk that replay keeps busy, replay gives up as much as 30% of its rate. That keeps it below a device's quota. If it does not help within 3 s, it ends for 30 s. Records are spilled only while replay writes 1.25 images for each disk read of a client or the core is 70% busy, and are otherwise evicted by replay. If reads of spilled records still fill the disk, replay has no budget until they are fast again. |
 
 The CPU budget is twice the pace times the measured cost of a page. Background requests may queue
 for 0.5 ms at the device, and for up to 1.5 ms when the lag passes 90% or the write buffers fill. They keep

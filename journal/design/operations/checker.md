@@ -24,6 +24,12 @@ another machine.
 Measured: the reference run's history is 80 MB (22 bytes a read), and its 7.4 million records and 2.3 million reads are
 checked in 1.1 s on 20 cores (8.5 s of CPU). 324 million records took under 110 s on a 4-core VM with 16 GB.
 
+## Several client machines
+
+Each machine used to check its own reads, so each replayed every record. A pass keeps 40 million records and regenerates all, so the
+3.4 billion of a full month-end would take 86 passes on every machine: about 1.6 core-hours each, by calculation. The machines now send each other
+their reads, and each checks one part of the pages. With 24 machines that is 4 passes. The most written page must still fit in one machine's memory.
+
 ## Independence
 
 The crate depends on no other surgepage crate. Its replay follows `docs/record-format.md`, but its author had read the

@@ -14,6 +14,7 @@ use surgepage_transport::{BacklogLimit, IncomingConnection, Listener, TransportE
 use tokio::runtime;
 
 use self::session::{Forwarding, Session};
+use crate::append_queue::AppendQueue;
 use crate::driver::Driver;
 use crate::forwarding::forward_connection;
 use crate::peer;
@@ -41,13 +42,21 @@ pub(crate) async fn accept_connections(
     let network_runtime = runtime::Handle::current();
     let backlog_limit = BacklogLimit::new(MAX_BACKLOG_BYTES);
     let reader_limits = Arc::new(ReaderLimits::new());
+    let append_queue = Arc::new(AppendQueue::new());
     loop {
+        let append_queue = append_queue.clone();
         let (backlog_limit, reader_limits) = (backlog_limit.clone(), reader_limits.clone());
         let (incoming, subscriptions) = (listener.accept().await, subscriptions.clone());
         let runtime = if incoming.is_from_log_replica() { &peer_runtime } else { &network_runtime };
         runtime.spawn(async move {
-            let error =
-                serve_connection(incoming, subscriptions, backlog_limit, reader_limits).await;
+            let error = serve_connection(
+                incoming,
+                subscriptions,
+                backlog_limit,
+                reader_limits,
+                append_queue,
+            )
+            .await;
             tracing::debug!(%error, "connection closed");
         });
     }
@@ -58,6 +67,7 @@ async fn serve_connection(
     subscriptions: Subscriptions,
     backlog_limit: Arc<BacklogLimit>,
     reader_limits: Arc<ReaderLimits>,
+    append_queue: Arc<AppendQueue>,
 ) -> TransportError {
     let cluster_version = subscriptions.handle.inspect_replica(Replica::get_cluster_version);
     let node_version_check = incoming.version.check_node("the connecting node", cluster_version);
@@ -80,6 +90,7 @@ async fn serve_connection(
         authorizer: connection.reader.create_node_authorizer(),
         node_version_check,
         reader_limits,
+        append_queue,
         subscriptions,
         subscriber,
         peer: None,

@@ -11,6 +11,7 @@ use surgepage_transport::{Connection, FrameSender, NodeAuthorizer};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::leader_requests::parse_leader_request;
+use crate::append_queue::AppendQueue;
 use crate::driver::{Driver, Responder};
 use crate::reader_limits::ReaderLimits;
 use crate::subscription::{SubscriptionSession, Subscriptions};
@@ -27,6 +28,7 @@ pub(super) struct Session {
     /// Whether the peer's version allows it to act as a node.
     pub node_version_check: Result<(), ServiceError>,
     pub reader_limits: Arc<ReaderLimits>,
+    pub append_queue: Arc<AppendQueue>,
     pub subscriptions: Subscriptions,
     pub subscriber: SubscriptionSession,
     /// The replica whose messages arrive on this connection, with its incarnation.
@@ -42,8 +44,9 @@ impl Session {
     pub async fn handle_frame(&mut self, frame: Frame) -> Result<(), ServiceError> {
         match frame.kind {
             FrameKind::Append => {
-                let request = Request::Append(Append::decode(frame.body)?);
-                self.submit_request(frame.request_id, request, None)
+                let (append, handle) = (Append::decode(frame.body)?, &self.subscriptions.handle);
+                let responder = self.create_responder(frame.request_id, None);
+                self.append_queue.submit_append(handle, append, responder).await
             }
             FrameKind::Replication => {
                 self.node_version_check.clone()?;
@@ -66,7 +69,9 @@ impl Session {
                         }
                         let request = request.with_change_version(call.change_version);
                         let permit = self.reader_limits.admit_request(&request).await;
-                        self.submit_request(frame.request_id, request, permit)
+                        let responder = self.create_responder(frame.request_id, permit);
+                        let handle = &self.subscriptions.handle;
+                        handle.step_replica(|driver| driver.submit_request(request, responder))
                     }
                     None => self.handle_local_call(frame.request_id, &call).await?,
                 }
@@ -110,14 +115,12 @@ impl Session {
         }
     }
 
-    fn submit_request(
+    fn create_responder(
         &self,
         request_id: u64,
-        request: Request,
         _permit: Option<OwnedSemaphorePermit>,
-    ) {
-        let responder = Responder::Connection { sender: self.sender.clone(), request_id, _permit };
-        self.subscriptions.handle.step_replica(|driver| driver.submit_request(request, responder));
+    ) -> Responder {
+        Responder::Connection { sender: self.sender.clone(), request_id, _permit }
     }
 
     pub fn send_error(&self, request_id: u64, error: &ServiceError) {

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use surgepage_client::{ClientError, PageId};
+use surgepage_client::{Bytes, ClientError, PageId};
 use surgepage_format::Position;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{AcquireLease, GetMinimumLeaseTag, OpenWriter};
+use surgepage_protocol::control::node::{InjectFault, InjectedFault};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::message::{Append, Appended};
 use surgepage_protocol::records::{Change, decode_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use super::{LogCluster, append_batch, append_megabytes, generate_batch};
-use crate::harness::wait_until;
+use crate::harness::{TIMEOUT, encode_write, wait_until};
 
 /// Sends `append` to the leader, and retries only if the leader changes.
 pub async fn send_append(cluster: &LogCluster, append: &Append) -> Result<Appended, ServiceError> {
@@ -67,6 +68,29 @@ async fn only_the_next_valid_append_of_an_unfenced_writer_is_saved() {
     assert!(matches!(refusal, Err(ClientError::Service(ServiceError::Fenced { .. }))));
     exclusive_writer.close().await.unwrap();
     assert_eq!(cluster.client.open_writer().await.unwrap().get_initial_log_end(), appended.end);
+}
+
+/// The 384 MB in flight are more than the leader's backlog holds.
+#[tokio::test]
+async fn appends_that_wait_only_for_replication_are_never_refused() {
+    const BATCH_COUNT: u64 = 48;
+    let cluster = LogCluster::start_with(1, |_| {}).await;
+    let writer = cluster.client.call_leader(&OpenWriter::default()).await.unwrap().writer;
+    let [leader] = cluster.find_roles().await;
+    let fault = InjectedFault::SlowDisk { delay_micros: 200_000 };
+    cluster.client.call_replica(leader, &InjectFault { fault, duration: TIMEOUT }).await.unwrap();
+    let batch = Bytes::from(encode_write(PageId::new(1, 0), 0, &[1; 8000]).repeat(1000));
+    let mut connection = cluster.connect_to_replica(leader).await;
+    for sequence in 1..=BATCH_COUNT {
+        let batch = batch.clone();
+        let append = Append { writer, sequence, expected_start: None, condition: None, batch };
+        connection.sender.send(|output| append.encode(output, sequence));
+    }
+    for sequence in 1..=BATCH_COUNT {
+        let frame = connection.reader.read_frame().await.unwrap();
+        assert_eq!(frame.kind, FrameKind::Appended, "{:?}", frame.parse_json::<ServiceError>());
+        assert_eq!(frame.request_id, sequence);
+    }
 }
 
 #[tokio::test]
