@@ -58,14 +58,22 @@ Each thread polled for 1 ms after a write, and backed off as the agent does.
 | Writer and peer threads | 5,910-6,022 | 6,181-8,314 | 681 |
 | And the leader's network thread | 5,666-6,590 | 6,471-8,143 | 793 |
 
-Not kept: 17% more with 8 clients, 10% less with 32, and three more cores. A polling CPU does not look idle, so the scheduler places other
-wake-ups badly. Replicas on their own machines would have only the gain, and that is the next thing to try.
+Not kept: 17% more with 8 clients, 10% less with 32, and three more cores. Polling for only 250 or 400 us gained nothing in seven runs of each.
+The likely cause of the loss is that a polling CPU does not look idle to the scheduler. Replicas on their own machines would have only the gain, and that is the next thing to try.
 
 ## What stands in the way
 
-The wake-ups above, and three replicas on the disk that two stock servers share. The library takes about 1% of a backend's time under order entry.
+Each commit also writes `pg_wal` under the lock, for 15-45 us. Half of that walks the buffer heads of ext4's large folios, as on stock.
+The agent's reads may create those, and `POSIX_FADV_RANDOM` is untried.
+
+The larger limits are the wake-ups above, and three replicas on the disk that two stock servers share. The library takes about 1% of a backend's time under order entry.
 Beyond shared buffers, a miss takes about 135 us against 85 for stock's read of this disk. Twice stock would need half the CPU time
 for a transaction, and the cluster and the agent alone take over a third of it.
 
 An eviction of a dirty page waits for the log only if the page changed after the last flush. Under a commit load its page is older than that,
 so nothing was built for it. A miss already asks at the page's last written LSN or a position of 100 ms ago, so it does not wait for the log.
+
+## Test
+
+`group_commit` runs commits beside a bulk load and segment switches, with 32 kB of WAL buffers. Without the second wait, the flush position passed
+the log in three of three runs. Without the refresh, the server crashed in three of three.

@@ -9,6 +9,7 @@ mod faults;
 mod forked_history;
 mod full_disk;
 mod full_page_writes;
+mod group_commit;
 mod harness;
 mod health;
 mod import;
