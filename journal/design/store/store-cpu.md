@@ -145,3 +145,85 @@ One server with a 16th of the full-rate run's load, with TLS, sampled at 2 kHz. 
 | Cache misses of clients and replay | | Lend the cache the memory that is reserved for connections | 1% |
 
 None of these was built. The lag has more weight than all of them: at 55% of the bound that server wrote 24,700 images a second, and at 83% the loop writes 20,000.
+
+## A third attempt on 0.3.0: 0.86, and what stands in the way
+
+The goal was 0.7 of the store's CPU time. **It reached 0.86 in `measure_store`, all of it outside the kernel,** where the time fell from 190 to 147 ms.
+These figures are from an Intel Emerald Rapids VM at 2.1 GHz, with a load average near 100 on its other CPUs.
+
+### The limits
+
+**The number of images is within 2% of the least for its lag.** A page with record rate `r` needs `1 / (T + 1 / r)` images a second at a lag of `T`, and oldest-first replay
+waits exactly that long. New pages add 5%, and the chain limit 1%. For the loop that gives 19,624 against 19,997 measured.
+
+| Lag, as a share of the full-rate run's bound | 83% | 86% | 90% | 100% |
+|---|--:|--:|--:|--:|
+| Least images a second, both copies | 628,000 | 621,000 | 612,000 | 591,000 |
+
+**Long extents cannot halve the file I/O.** A C loop on a 3.3 GB file in tmpfs, in us for each page, in two rounds:
+
+| Pages in a call | 1 | 2 | 4 | 16 | 1, in the CPU cache |
+|---|--:|--:|--:|--:|--:|
+| Read at a random offset | 2.8, 2.0 | 2.2, 1.7 | 1.9, 1.5 | 1.7, 1.4 | 0.55 |
+| Write | 2.6, 2.5 | 2.2, 2.3 | 2.1, 2.0 | 1.9, 1.9 | 0.63 |
+
+Pages that are written together do not fall due together either. By the model three quarters of the images are of pages whose next record comes 1 to 18 s later, at random. So their slots
+become free one at a time, and only spare space makes writes longer. A busy disk already gets that space, so more of it would help only tmpfs.
+With its two checksums, an image therefore costs at least 5.1 us here, or 3.9 in ideal extents.
+
+### Changes
+
+The method is that of the second attempt, with the files written first. Two programs on one CPU hide a gain from AVX-512, so that row compares separate CPUs.
+
+| Change | Evidence | CPU time of the store |
+|---|---|--:|
+| A compaction cycle of 32 times the catalog, up to the memory limit | Compaction visited each active page every 3 s | -4.7%, measured without the limit |
+| Each page is resolved once, and a buffer has its address. Fixed-layout entries for runs and versions. A lone image's buffer is its write. No tree or allocation for each write. | Callgrind counted 690 instructions for each indexed record, now about 460, and 300 for each journal entry | -7%, with the cycle's limit. These were not separated. |
+| XXH3 of a page with AVX-512 | 0.28 us instead of about 0.43 | -1.6 to -2.9% in four pairs |
+| A new block has room for the page's last length, or for a filled page. Reads prefetch along a long buffer. | Moves between size classes were 3.4% of a real worker | -3.0%, with 1.6% more cache misses |
+| That length is kept in the empty buffer, and shards' readiness in a bitmap | Both were cache misses | -1.9% |
+| All together, against b4d03ad8 | | 303 to 262 ms |
+
+The longer cycle changes nothing for a worker whose catalog is over 128 MiB, because the cycle is then capped at 1 GiB. A smaller one's journal file about doubles.
+Killed 23 s into the burst below, a worker opened its store in 0.59 s instead of 0.54, in one run each.
+
+Real servers gain less, since they also run sockets. These are two one-core servers with TLS, in a 24 s burst at a tenth of the full-rate run, in three alternating rounds.
+Every answer was right, and all the log was saved. The last row lacks the last change.
+
+| Build | Busy cores | Thousands of images a second | Steal, % |
+|---|---|---|---|
+| 2da3bb09 | 1.71, 1.70, 1.71 | 67, 67, 67 | 2.6, 0.1, 0.3 |
+| b4d03ad8 | 1.70 with pushback, 1.79, 1.76 | 67, 77, 76 | 10.5, 8.5, 0.0 |
+| 1118c48e | 1.66, 1.61, 1.64 | 76, 76, 76 | 14.4, 2.0, 1.6 |
+
+The newer builds write 13% more images than 0.2.0 there, presumably for the controller's [headroom](../control/headroom.md), which cancels about half of the gain.
+
+| Tried | Result |
+|---|---|
+| Huge pages for all tables; for the heap too | -2.4%; -4.0%. Not kept, because of their faults. |
+| Huge pages for active pages only, faulted in while no client reads | -0.6% |
+| 24 tasks in a step instead of 8 | +0.7% |
+| `x86-64-v3`; one codegen unit | -1.2%; -0.9%. Not kept: the first excludes CPUs, and the second slows the build. |
+| Always caching a pending page that a client has read, for its replay | 1.3% fewer disk reads, 2% more misses of clients, the same CPU time |
+| Inline moves of slots, or a search of fixed length, in the native insert | No gain in a noisy microbenchmark |
+
+Not built: a version of one record needs no run. But it could then never be dropped in favor of its successor, which costs history an image to save an estimated 1%.
+
+### What remains
+
+A real worker with its share of the full-rate load and TLS, after the first three changes:
+
+| Part | Share |
+|---|--:|
+| File reads and writes in the kernel | 25% |
+| Sockets, TLS, the runtime and the request queue | about 30% |
+| Indexing | 11% |
+| Replay, with its redo and the image's checksum | 13% |
+| Reads in the store, with their redo | 7% |
+| Maintenance: compaction, filled pages and expiry | 7% |
+| Completions, with the base image's checksum | 4% |
+
+Page copies replace a 2 MiB L2 cache about every 2 ms, by calculation, so even a table of 98 KB missed on nearly every use. Besides redo, no line of the store has over 1.5%.
+On a real disk `io_uring_enter` was 14% of a worker at a quarter of that load, the same as `pread` and `pwrite` on tmpfs, without the kernel's own threads.
+
+By calculation, a worker at full scale has a catalog of 1 GB, so compaction would visit 370,000 pages a second, over ten times as many as in the full-rate run. That was not measured.

@@ -37,7 +37,7 @@ The exception is the first read of a long chain that was truncated before its re
 | A page with pending records or history | About 130 bytes, and 50 more for each further version. After a restart, 24 for most pending pages until they are used. |
 | I/O buffers | 24 MiB |
 | Hints for [neighbor replay](neighbor-replay.md) | 4 bytes for each image slot, up to 1/128 of the limit |
-| Pending records | Up to 65% of the rest. A replayed record leaves memory at once. |
+| Pending records | Up to 65% of the rest. Below 20%, a buffer has room for its expected length. A replayed record leaves memory at once. |
 | Page cache | Whatever is left |
 
 Beyond that share, the largest buffers are evicted: by replay if their records are as large as an

@@ -85,3 +85,30 @@ impl Deref for ShardStates {
         &self.states
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn summary_agrees_with_the_states() {
+        let (mut states, mut random) = (ShardStates::new(100), fastrand::Rng::with_seed(1));
+        for round in 1..2000 {
+            let start = Position(random.u64(..round));
+            let ready = ShardState::Ready { start, complete_from: start };
+            let choices = [ShardState::Absent, ShardState::Backfilling { start }, ready];
+            states.set_state(ShardId(random.u32(..100)), random.choice(choices).unwrap());
+            for shard in (0..130).map(ShardId) {
+                let position = Position(random.u64(..2 * round));
+                let expected = match states.get(shard.0 as usize) {
+                    Some(ShardState::Ready { complete_from, .. }) => {
+                        Some(position.max(*complete_from))
+                    }
+                    _ => None,
+                };
+                assert_eq!(states.find_complete_position(shard, position), expected);
+                assert_eq!(states.is_ready(shard), expected.is_some());
+            }
+        }
+    }
+}
