@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position, RecordFormat, Truncation};
 use surgepage_protocol::page_interval::{MAX_INTERVAL_RECORD_BYTES, PageContent, PageInterval};
 
+use crate::Extent;
+
 /// The limits on one interval, which bound the redo of a read at an old position.
 const MAX_INTERVAL_RECORD_COUNT: u32 = 256;
 const MAX_INTERVAL_COST_NANOS: u64 = 200_000;
@@ -142,6 +144,34 @@ impl<'a> PageWindow<'a> {
         self.end_page.is_none_or(|end_page| page_id < end_page)
     }
 
+    /// Ends the window before `page_id` if it has no room for further pages once `pending_page_count`
+    /// are inserted. A quarter of the memory is left for the log's changes, since the pages that an
+    /// overflow removes must be read again.
+    pub fn end_if_full(&mut self, page_id: PageId, pending_page_count: usize) {
+        let memory_bytes = self.memory_bytes + pending_page_count * PAGE_SIZE;
+        if memory_bytes > self.memory_limit_bytes / 4 * 3
+            && self.selected_pages.is_none()
+            && page_id > self.first_page
+            && self.precedes_end(page_id)
+        {
+            let removed_pages = self.pages.split_off(&page_id);
+            self.memory_bytes -=
+                removed_pages.values().map(|page| page.memory_bytes).sum::<usize>();
+            self.present_pages.split_off(&page_id);
+            self.end_page = Some(page_id);
+        }
+    }
+
+    /// Returns whether the window covers a page of `extent`.
+    pub fn overlaps_extent(&self, extent: Extent) -> bool {
+        let first_page = extent.first.max(self.first_page);
+        let page_id = match &self.selected_pages {
+            Some(page_ids) => page_ids.range(first_page..).next().copied(),
+            None => Some(first_page),
+        };
+        page_id.is_some_and(|page_id| extent.contains(page_id) && self.precedes_end(page_id))
+    }
+
     /// Like [`Self::insert_page`], with the `image` of a [`crate::StoredPage`].
     pub fn insert_stored_page(
         &mut self,
@@ -179,13 +209,13 @@ impl<'a> PageWindow<'a> {
     }
 
     pub fn apply_record(&mut self, page_id: PageId, position: Position, payload: &[u8]) {
-        if !self.covers_position(position) {
+        if !self.covers_position(position) || !self.covers_page(page_id) {
             return;
         }
-        if !self.pages.contains_key(&page_id) {
+        let Some(page) = self.pages.get_mut(&page_id) else {
             self.insert_page(page_id, Position(0), PageContent::Absent);
-        }
-        let Some(page) = self.pages.get_mut(&page_id) else { return };
+            return self.apply_record(page_id, position, payload);
+        };
         let (change, was_absent) =
             ((page_id, position, Some(payload)), page.content == PageContent::Absent);
         let added_bytes = page.apply_change(self.format, self.history_start, change);

@@ -20,6 +20,7 @@ use crate::page_window::{PageHistory, PageWindow};
 use crate::read_ahead::ReadAhead;
 use crate::reconstruct_options::ReconstructOptions;
 use crate::record_spill::{RecordSpill, take_spilled_record};
+use crate::snapshot::BlockLocation;
 use crate::source::convert_shards;
 use crate::{Archive, ArchiveError, SegmentRange, StoredPage};
 
@@ -152,10 +153,10 @@ impl Archive {
 
     /// Checks that `position` is inside the archived log.
     pub async fn check_archived(&self, position: Position) -> Result<(), ArchiveError> {
-        let archived = self.find_last_segment_end().await?;
+        let (log_start, archived) = self.find_log_bounds().await?;
         if position > archived {
             Err(ArchiveError::NotYetArchived { requested: position, archived })
-        } else if position < self.read_log_start().await? {
+        } else if position < log_start {
             Err(ArchiveError::Expired { requested: position })
         } else {
             Ok(())
@@ -196,6 +197,23 @@ impl LogReconstructor {
     }
 }
 
+/// Returns the blocks that `window` needs, and ends it at the first one for which it has no room.
+fn select_blocks(snapshot: &ShardSnapshot, window: &mut PageWindow) -> Vec<BlockLocation> {
+    let mut page_count = 0;
+    let is_needed = |block: &&BlockLocation| {
+        let Some(extents) = &block.extents else { return true };
+        if let Some(extent) = extents.first() {
+            window.end_if_full(extent.first, page_count);
+        }
+        let is_needed = extents.iter().any(|extent| window.overlaps_extent(*extent));
+        if is_needed {
+            page_count += extents.iter().map(|extent| extent.page_count as usize).sum::<usize>();
+        }
+        is_needed
+    };
+    snapshot.blocks.iter().filter(is_needed).cloned().collect()
+}
+
 impl SourcePages {
     fn read_shard<'a>(
         &'a self,
@@ -217,6 +235,8 @@ impl SourcePages {
                             window.insert_stored_page(page_id, reconstruction.history_start, image);
                         }
                     }
+                    // A part of the source ends just past this window's own limit.
+                    next_page.into_iter().for_each(|page_id| window.end_if_full(page_id, 0));
                 }
             }
             Ok(())
@@ -299,7 +319,7 @@ impl Reconstruction {
         window: &mut PageWindow<'_>,
     ) -> Result<(), ArchiveError> {
         if let Some((read_ahead, snapshot)) = self.blocks.as_ref().zip(self.snapshots.get(&shard)) {
-            let reads = (snapshot.blocks.clone().into_iter())
+            let reads = (select_blocks(snapshot, window).into_iter())
                 .map(async |location| read_ahead.read_block(snapshot.name, shard, &location).await);
             let mut blocks = stream::iter(reads).buffered(MAX_BLOCK_READS_IN_FLIGHT);
             while let Some((position, pages)) = blocks.try_next().await? {

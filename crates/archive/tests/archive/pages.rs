@@ -1,6 +1,7 @@
 //! Reconstruction from snapshots and log, damaged objects, and retention.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -218,4 +219,23 @@ async fn retention_frees_space_in_a_store_that_refuses_writes() -> Result<()> {
     let range = fixture.archive.find_restorable_range().await?;
     assert_eq!(range.oldest, Some(fixture.get_position(1700)));
     fixture.assert_pages_match(1700).await
+}
+
+#[tokio::test]
+async fn shard_that_exceeds_the_memory_is_downloaded_once() -> Result<()> {
+    let source = Fixture::create().await?;
+    source.upload_log(0..RECORD_COUNT, 500).await?;
+    source.write_snapshot(0..SHARD_COUNT, RECORD_COUNT..RECORD_COUNT).await?;
+    let pack_sizes =
+        source.list_files("packs").into_iter().map(|path| path.metadata().unwrap().len());
+    let pack_bytes: u64 = pack_sizes.sum();
+    let branch = source.create_branch(RECORD_COUNT, SHARD_COUNT, 1).await?;
+    for fixture in [&source, &branch] {
+        let byte_count = &fixture.archive.get_read_counters().byte_count;
+        byte_count.store(0, Relaxed);
+        fixture.assert_pages_match(RECORD_COUNT).await?;
+        let byte_count = byte_count.load(Relaxed);
+        assert!(byte_count < pack_bytes * 11 / 10, "{byte_count} bytes for packs of {pack_bytes}");
+    }
+    Ok(())
 }
