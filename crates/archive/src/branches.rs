@@ -9,6 +9,7 @@
 
 use std::time::SystemTime;
 
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use object_store::PutMode;
 use object_store::path::Path;
@@ -79,10 +80,11 @@ impl Archive {
         target: &ClusterConfig,
         is_restore: bool,
     ) -> Result<bool, ArchiveError> {
-        let (lineage, unpinned_source, pins) = tokio::try_join!(
+        let (lineage, unpinned_source, pins, target_result) = tokio::try_join!(
             self.read_lineage(),
             self.find_unpinned_source(),
-            self.list_branch_pins()
+            self.list_branch_pins(),
+            self.check_target(target).map(Ok)
         )?;
         // Release 0.1.0 records no owner, and no release before 0.3.0 a creation time.
         let is_unused = lineage.get_epoch() == ANY_EPOCH && self.identity.creation_time.is_some();
@@ -102,7 +104,7 @@ impl Archive {
         if pins.contains(&(position, id)) {
             return Ok(false);
         }
-        self.check_target(target).await?;
+        target_result?;
         let (address, creation_time) = (ArchiveAddress::new(target)?, SystemTime::now());
         let details = BranchDetails { address, creation_time, is_restore };
         self.write_json(&build_pin_path(position, id), &details, PutMode::Overwrite).await?;
@@ -121,13 +123,15 @@ impl Archive {
     pub async fn create_branch(&self, target: &ClusterConfig) -> Result<(), ArchiveError> {
         let (position, is_new) = (target.start_position, self.write_pin(target, false).await?);
         let link_branch = async {
+            let (pin_result, source_result) =
+                tokio::join!(self.check_pin_is_timely(position), self.check_sources(position));
             // An earlier run may have crashed before this check, but then it has not linked the branch.
-            if let Err(error) = self.check_pin_is_timely(position).await
+            if let Err(error) = pin_result
                 && Self::open(target).await.is_err()
             {
                 return Err(error);
             }
-            self.check_sources(position).await?;
+            source_result?;
             self.link_target(target, true).await
         };
         let result = link_branch.await;

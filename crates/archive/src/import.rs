@@ -108,8 +108,8 @@ pub(crate) async fn start_import(
     source: Option<SourceLink>,
 ) -> Result<(Archive, ShardSet), ArchiveError> {
     let archive = Archive::claim_prefix(config, Some(description.clone()), source).await?;
-    let has_started = archive.has_started().await?;
-    let is_complete = archive.is_import_complete().await?;
+    let (has_started, is_complete) =
+        tokio::try_join!(archive.has_started(), archive.is_import_complete())?;
     // Repeating the import is how a started cluster's lost completion mark is replaced.
     let contents =
         archive.identity.import_source.as_deref().filter(|_| !(has_started && is_complete));

@@ -51,21 +51,28 @@ impl Batch {
 impl Archive {
     /// Returns the end of the gap-free archived log.
     pub async fn find_log_end(&self) -> Result<Position, ArchiveError> {
-        let log_start = self.read_log_start().await?;
-        let last_end = self.find_last_segment_end().await?;
+        let (log_start, last_end) = self.find_log_bounds().await?;
         let start = log_start.max(Position(last_end.0.saturating_sub(MAX_UPLOAD_SPAN_BYTES)));
         Ok(self.list_segments_after(start).await?.last().map_or(start, |last| last.range.end))
     }
 
     /// Returns the end of the newest segment, which a gap may precede, or else the log's start.
     pub async fn find_last_segment_end(&self) -> Result<Position, ArchiveError> {
-        let log_start = self.read_log_start().await?;
-        for directory in self.list_log_directories().await?.iter().rev() {
-            if let Some(last) = self.list_directory_segments(directory).await?.last() {
-                return Ok(last.range.end.max(log_start));
+        Ok(self.find_log_bounds().await?.1)
+    }
+
+    /// Returns the results of [`Self::read_log_start`] and [`Self::find_last_segment_end`].
+    pub(crate) async fn find_log_bounds(&self) -> Result<(Position, Position), ArchiveError> {
+        let find_last_end = async {
+            for directory in self.list_log_directories().await?.iter().rev() {
+                if let Some(last) = self.list_directory_segments(directory).await?.last() {
+                    return Ok(last.range.end);
+                }
             }
-        }
-        Ok(log_start)
+            Ok(Position(0))
+        };
+        let (log_start, last_end) = tokio::try_join!(self.read_log_start(), find_last_end)?;
+        Ok((log_start, last_end.max(log_start)))
     }
 
     /// Returns the segments that continue the log from `after`, up to the first gap.
@@ -107,9 +114,12 @@ impl Archive {
         &self,
         position: Position,
     ) -> Result<Option<SegmentRange>, ArchiveError> {
-        self.check_archived(position).await?;
-        let next_segments = self.list_next_segments(position).await?;
-        if position == self.read_log_start().await?
+        let ((), next_segments, log_start) = tokio::try_join!(
+            self.check_archived(position),
+            self.list_next_segments(position),
+            self.read_log_start()
+        )?;
+        if position == log_start
             || next_segments.first().is_some_and(|next| next.range.start == position)
         {
             return Ok(None);
@@ -153,7 +163,7 @@ impl Archive {
         gap_start: Position,
         requested: Position,
     ) -> ArchiveError {
-        match tokio::try_join!(self.read_log_start(), self.find_last_segment_end()) {
+        match self.find_log_bounds().await {
             Ok((log_start, _)) if gap_start < log_start => ArchiveError::Expired { requested },
             Ok((_, last_end)) if gap_start < last_end => {
                 ArchiveError::MissingLog { after: gap_start }

@@ -87,9 +87,9 @@ impl Archive {
     async fn read_object_index(&self) -> Result<(u64, BTreeSet<String>), ArchiveError> {
         let mut missing_generation = 0;
         loop {
-            let head = self.read_index_head().await?;
-            let mut generation =
-                self.list_index_generations().await?.into_iter().fold(head, u64::max);
+            let (head, generations) =
+                tokio::try_join!(self.read_index_head(), self.list_index_generations())?;
+            let mut generation = generations.into_iter().fold(head, u64::max);
             while self
                 .backend
                 .find_metadata(&build_generation_path(generation + 1))

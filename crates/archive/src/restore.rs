@@ -23,8 +23,9 @@ pub async fn link_restore(
     source: &Archive,
     target: &ClusterConfig,
 ) -> Result<Archive, ArchiveError> {
-    source.check_target(target).await?;
-    source.check_sources(target.start_position).await?;
+    let (target_result, source_result) =
+        tokio::join!(source.check_target(target), source.check_sources(target.start_position));
+    target_result.and(source_result)?;
     source.link_target(target, false).await
 }
 

@@ -48,8 +48,12 @@ impl NewClusterArguments {
         let source_config = self.cluster.load_config()?;
         let position = self.position.find_position(&source_config).await?;
         let (source, position) = open_archive_at(&source_config, position).await?;
-        source.check_archived(position).await?;
-        let database = RestoredDatabase::prepare(&source_config, position).await?;
+        let (result, database) = tokio::join!(
+            source.check_archived(position),
+            RestoredDatabase::prepare(&source_config, position)
+        );
+        result?;
+        let database = database?;
         let shard_count = self.shard_count.unwrap_or(source_config.shard_count);
         let config_path = match self.local_directory {
             Some(directory) => prepare_local_cluster(&directory, |config| {

@@ -18,6 +18,9 @@ use crate::LogHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The leader claims the archive first, because stores delay conditional writes that conflict.
+const FOLLOWER_CLAIM_DELAY: Duration = Duration::from_millis(100);
+
 /// A replica that is current for this many polls has all the log that was saved before the first.
 const SETTLED_POLL_COUNT: u32 = 100;
 
@@ -97,6 +100,9 @@ impl<'a> OwnedArchive<'a> {
         owned.archived = trimmed.max(owned.archive.read_log_start().await?);
         owned.verify_new_segments().await?;
         if !owned.is_owner {
+            if !handle.inspect_replica(Replica::is_leader) {
+                sleep(FOLLOWER_CLAIM_DELAY).await;
+            }
             // A full archive refuses the write, which must not keep retention from freeing space.
             // The next check of the ownership repeats it.
             match owned.claim_ownership().await {

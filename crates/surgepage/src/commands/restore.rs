@@ -54,8 +54,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         if arguments.no_wait {
             archive.check_unused().await?;
         }
-        let pin_result = archive.pin_source().await;
-        cluster.finish().await?;
+        let (pin_result, result) = tokio::join!(archive.pin_source(), cluster.finish());
+        result?;
         let url = cluster.source.get_url();
         let mut text = format!("position {position} is ready to serve: {start_text}");
         if let Err(error) = &pin_result {
