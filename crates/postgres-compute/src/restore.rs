@@ -60,7 +60,7 @@ impl RestoredDatabase {
         };
         // A forced recovery can lie between the snapshot and `position`.
         source.timeline.get_or_init(|| snapshot.identity.timeline);
-        let mut log = LogReader::new(None, &source, snapshot.redo_start);
+        let mut log = LogReader::new(None, &source, snapshot.redo_start).with_read_ahead(position);
         let mut summary = WalSummary::default();
         while let Some((start, wal)) = log.read_records_until(position, snapshot.identity).await? {
             summary.add_batch(start, &wal);
@@ -199,7 +199,8 @@ impl RestoredDatabase {
     /// Writes the WAL from the snapshot to `end`. Batches of whole records share an object, and each
     /// part of a large record keeps its own.
     async fn upload_wal(&self, store: &MetadataStore, end: Position) -> Result<()> {
-        let mut log = LogReader::new(None, &self.source, self.snapshot.redo_start);
+        let mut log =
+            LogReader::new(None, &self.source, self.snapshot.redo_start).with_read_ahead(end);
         let (mut object_start, mut object) = (self.snapshot.redo_start, Vec::new());
         let (mut starts_at_record, mut is_joinable) = (true, true);
         while let Some((start, wal)) = log.read_records_until(end, self.snapshot.identity).await? {
