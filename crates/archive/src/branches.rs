@@ -191,13 +191,25 @@ impl Archive {
 
     /// Like [`Self::delete_branch`], for one of [`Self::list_branches`]. If that branch's archive is
     /// gone or unknown, it deletes only the pin. So it does for a restore that can do without it.
-    pub async fn delete_listed_branch(&self, pin: &BranchPin) -> Result<(), ArchiveError> {
+    /// A restore's missing archive may only be unmounted, so that needs `is_restore_lost`.
+    pub async fn delete_listed_branch(
+        &self,
+        pin: &BranchPin,
+        is_restore_lost: bool,
+    ) -> Result<(), ArchiveError> {
         if let Some(BranchDetails { address, is_restore, .. }) = &pin.details {
             let result = match is_restore {
                 true => Self::cancel_restore(&address.to_config()).await,
                 false => Self::delete_branch(&address.to_config()).await,
             };
             match result {
+                Err(ArchiveError::NotCreated { url }) if *is_restore && !is_restore_lost => {
+                    return Err(ArchiveError::Invalid(format!(
+                        "cluster {} is a restore that may have taken writes; run this where its \
+                         archive at {url} is mounted, or add --restore-is-lost if that is deleted",
+                        pin.id
+                    )));
+                }
                 Err(ArchiveError::NotCreated { .. } | ArchiveError::OtherCluster { .. }) => {}
                 result => result?,
             }

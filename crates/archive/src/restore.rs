@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use object_store::PutMode;
 use surgepage_config::ClusterConfig;
 use tokio::time::sleep;
@@ -23,9 +24,8 @@ pub async fn link_restore(
     source: &Archive,
     target: &ClusterConfig,
 ) -> Result<Archive, ArchiveError> {
-    let (target_result, source_result) =
-        tokio::join!(source.check_target(target), source.check_sources(target.start_position));
-    target_result.and(source_result)?;
+    let check_sources = source.check_sources(target.start_position).map(Ok);
+    tokio::try_join!(source.check_target(target), check_sources)?.1?;
     source.link_target(target, false).await
 }
 

@@ -102,7 +102,7 @@ async fn deleting_a_branch_frees_its_space_and_keeps_the_pin_of_another() -> Res
 
     let pins = parent.archive.list_branches().await?;
     assert_eq!(Vec::from_iter(pins.iter().map(|pin| pin.id)), [second.config.cluster_id]);
-    parent.archive.delete_listed_branch(&pins[0]).await?;
+    parent.archive.delete_listed_branch(&pins[0], false).await?;
     expire_log(&parent.archive, Position::MAX).await?;
     let counts =
         ["manifests", "packs", "log", "page-index/roots"].map(|name| parent.list_files(name).len());
@@ -223,7 +223,10 @@ async fn pin_of_a_restore_outlasts_the_retention_and_ends_with_the_copy() -> Res
     assert_eq!(archive.find_unpinned_source().await?, None);
     archive.claim_ownership(&Lineage::default()).await?;
     let pins = source.archive.list_branches().await?;
-    assert_error(source.archive.delete_listed_branch(&pins[0]).await, "is a started restore");
+    assert_error(
+        source.archive.delete_listed_branch(&pins[0], false).await,
+        "is a started restore",
+    );
 
     expire_log(&source.archive, Position::MAX).await?;
     assert_error(source.archive.check_archived(config.start_position).await, "older than");
@@ -257,9 +260,22 @@ async fn restore_whose_pin_is_deleted_cannot_start() -> Result<()> {
     let source = create_parent().await?;
     let (config, archive) = link_target(&source, "target", 650).await?;
     archive.pin_source().await?;
-    source.archive.delete_listed_branch(&source.archive.list_branches().await?[0]).await?;
+    source.archive.delete_listed_branch(&source.archive.list_branches().await?[0], false).await?;
     assert!(source.archive.list_branches().await?.is_empty());
     assert!(archive.find_unpinned_source().await?.is_some());
     assert_error(Archive::open(&config).await, "is not complete");
+    Ok(())
+}
+
+#[tokio::test]
+async fn pin_of_a_restore_outlasts_its_archive_until_that_is_stated_to_be_lost() -> Result<()> {
+    let source = create_parent().await?;
+    link_target(&source, "target", 650).await?.1.pin_source().await?;
+    fs::remove_dir_all(source.directory.path().join("target"))?;
+    let pins = source.archive.list_branches().await?;
+    assert_error(source.archive.delete_listed_branch(&pins[0], false).await, "--restore-is-lost");
+    assert_eq!(source.archive.list_branches().await?.len(), 1);
+    source.archive.delete_listed_branch(&pins[0], true).await?;
+    assert!(source.archive.list_branches().await?.is_empty());
     Ok(())
 }

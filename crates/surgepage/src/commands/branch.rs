@@ -61,6 +61,9 @@ enum Action {
     Delete {
         /// A branch of --cluster, from `branch list` [default: --cluster is the branch]
         id: Option<Uuid>,
+        /// State that the missing archive of the incomplete restore ID is deleted, not unmounted
+        #[arg(long, requires = "id")]
+        restore_is_lost: bool,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -132,8 +135,8 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 format!("{text}\nthe cluster is independent of its parent")
             })
         }
-        Action::Delete { id, common: CommonArguments { cluster, output } } => {
-            let id = delete_branch(&cluster.load_config()?, id).await?;
+        Action::Delete { id, restore_is_lost, common: CommonArguments { cluster, output } } => {
+            let id = delete_branch(&cluster.load_config()?, id, restore_is_lost).await?;
             output.print(&json!({"id": id}), |_| {
                 format!("deleted branch {id}; its nodes' data directories can be removed")
             })
@@ -142,7 +145,11 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
 }
 
 /// Deletes the branch `id` of `config`, or else `config` itself. Returns the branch's id.
-async fn delete_branch(config: &ClusterConfig, id: Option<Uuid>) -> anyhow::Result<Uuid> {
+async fn delete_branch(
+    config: &ClusterConfig,
+    id: Option<Uuid>,
+    is_restore_lost: bool,
+) -> anyhow::Result<Uuid> {
     let Some(id) = id.filter(|id| *id != config.cluster_id) else {
         let status = Client::new(config)?.with_timeout(STATUS_TIMEOUT).get_cluster_status().await;
         let is_running = status.log_replicas.iter().any(|replica| replica.status.is_some());
@@ -157,7 +164,7 @@ async fn delete_branch(config: &ClusterConfig, id: Option<Uuid>) -> anyhow::Resu
     let archive = Archive::open(config).await?;
     let pin = archive.list_branches().await?.into_iter().find(|pin| pin.id == id);
     let pin = pin.with_context(|| format!("cluster {} has no branch {id}", config.cluster_id))?;
-    archive.delete_listed_branch(&pin).await?;
+    archive.delete_listed_branch(&pin, is_restore_lost).await?;
     Ok(id)
 }
 
