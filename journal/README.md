@@ -89,6 +89,8 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Snapshots plus log](design/archive/archive.md)
 - [Origins in the names of the archive's objects](design/archive/origins.md)
 - [A page at any position: the index, restores and branches](design/archive/page-index.md)
+- [How fast a server loads from the archive](design/archive/loading.md)
+- [PostgreSQL at a time, or before a transaction](design/postgres/earlier-times.md)
 - [One owner for each archive](design/archive/archive-ownership.md)
 - [Rebuilding from the archive at 4,000 workers](design/archive/archive-shard-log.md)
 - [Writing a directory archive on the disk that serves reads](design/archive/archive-writes.md)
@@ -156,6 +158,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)
 - [A model's test of transactions and caches on real processes](reviews/transactions-test.md)
+- [A model's test of hedged S3 requests, `log recover`, subscriptions and containers](reviews/archive-access-and-recovery-test.md)
 - [Open bugs and leads](reviews/open-bugs-and-leads.md)
 - [Suspicions about PostgreSQL that lost no data](reviews/postgres-promotion-leads.md)
 - [Intermittent failures of the PostgreSQL tests](reviews/postgres-test-races.md)

@@ -43,29 +43,36 @@ The first design had no pin, because a restore was not to write to its source. W
 | **A branch's pin where one can be had, and otherwise no writes** | Chosen. A pin costs one object in the source. The log's gate stores the refusal with its served epoch, so a replica that restarts in an outage of the archive still refuses. |
 
 The archive is linked first, and the marker `source-pinned` comes last, so every crash leaves a restore that refuses writes. A source that is itself an unpinned restore grants no pin.
-Whoever completes the copy deletes the pin. If that fails, the source only loses space, and `branch list` shows why.
+A second model deleted the pin of a running restore on a machine that lacked its archive, so `branch delete` now needs `--restore-is-lost` for that. Whoever completes the copy deletes the pin. If that fails, the source only loses space, and `branch list` shows why.
 
 Returning at once by default would let a script of 0.2.0 delete the source before anything is copied. So the nodes can start at once, but the exit still means independence; `--no-wait` only moves the exit.
 A pin in a bucket's replica does not reach the original's retention, so the runbook stops the replication of deletions.
 
 ## Measured
 
-`cargo run --example measure_archive -- /dev/shm/DIR --database-mb 300 --log-mb 100 --read-count 200`: SeaweedFS behind a proxy that adds 20 ms, two one-worker servers, 4,096 shards, every page checked.
-It is one run of the development profile, on a 32-core VM with a load average of 90, so the times are upper bounds.
+[docs/archive.md](../../../docs/archive.md#speed) has the current figures, and [loading.md](loading.md) the rebuild.
 
-| Step | Result | Goal |
-|---|---|---|
-| Old reads, each with a new reader; half follow the writes, hot pages included | p50 155 ms, p99 198 ms; 22 GET and 0.42 MB each | p99 250 ms. The floor of five serial requests is 100 ms. |
-| A cluster's first 200 old reads | p50 31 ms, p99 92 ms, slowest 381 ms | Missed by the slowest read. |
-| `branch create` to the first page | 3.8 s, of which the command takes 2.1 | 5 s |
-| `restore --no-wait` to the first page, and to independence | 3.5 s, and 15.7 s | 5 s |
-| Both, for 15 GB of nearly empty pages and no log (`--database-mb 15000 --random-page-bytes 64 --log-mb 0`) | 3.6 s and 3.5 s | 5 s |
-| A branch's first and repeated reads | p50 32 ms, and 0.2 ms | |
-| First page after both servers are wiped | 0.6 s | 5 s |
-| Their load | 5.0 s, so 60 MB/s each with the start | 500 MB/s: missed, and not profiled. |
+A command's time is its chain of requests: about 170 in series for PostgreSQL at a time. Overlapping the independent ones took `branch create` from 1.85 to 1.2 s, and with PostgreSQL from 4.1-4.3 to 3.8 s.
+Three replicas claimed a new archive at once, and SeaweedFS delayed one of the conflicting writes by 2 s; followers now wait 100 ms. Together that took a branch's first query from 11.1 to 9.0 s, in one run each.
+A wrong step: the check of the source ran beside that of the position without being cancelled, and listed log directories up to position 2^64.
 
 Computed for 3 TB and seven days, 24 TB of log: about 70 runs, of which a read needs up to 50, with three requests each and 2 MB in all. `restore` lists 37,000 manifests in 37 serial requests, reads 4,096 of them
-(1.2 GB), and lists up to 6,000 log directories. That is well over 5 s.
+(1.3 GB; 15 GB took 6.6 MB), and lists up to 6,000 log directories. That is well over 5 s. PostgreSQL also copies and replays the WAL since its last checkpoint, up to 1.2 GB at 40 MB/s.
+
+### A month's bill
+
+Extrapolated for 104 TB of log, 3 TB of pages, seven days and 8 servers, at assumed prices: $23 for each of the first 50 TB and then $22, $5 for a million writes or listings, and $0.40 for a million reads.
+The log's requests are from one run of 1.2 GB each: 833 writes or listings and 656 reads for each GB in 0.2.0, and 1,338 and 924 now. The second ran at 21 MB/s instead of 38, so its polling is overstated.
+
+| Dollars | 0.2.0 | Now, if data halves | Now, if incompressible |
+|---|---|---|---|
+| Storage: 24 TB of log, 30 of snapshots, and 24 of index | 1,240 | 900 | 1,770 |
+| The log's requests | 460 | 730 | 730 |
+| Snapshots and the scrub | 140 | 160 | 160 |
+| The index, written 4.1 times | 0 | 380 | 760 |
+| Total | 1,840 | 2,170 | 3,420 |
+
+Nine tenths of the log's charged writes are listings, by which the three replicas check the owner and each other's uploads.
 
 ## Failures found
 
@@ -87,13 +94,12 @@ shard moves, three generations of branches, and `--no-wait` restores of the thre
 
 ## What remains
 
-1. **Measurements.** Release builds; ten times the log; 4 ms for current reads beside old ones; the reference run, with the index's share of the burst and the cost of compressing segments; the time to a PostgreSQL query; a month's requests.
-   No test of the project runs three generations of branches under faults on processes.
-2. **Subscriptions.** `DROP SUBSCRIPTION` on a branch drops the parent's slot. Its first primary should disable each one and clear its `slot_name`.
-3. **Exact times.** The commit "Open PostgreSQL at a time or before a transaction" has them, with `postgres commits`; revert its revert.
-4. **Large archives.** List manifests from the newest known name on, and put their page lists in a block of their own. `check_sources` should take the index's word for the log that it holds.
+1. **Measurements.** The reference run on a real disk and an idle machine. No test of the project runs three generations of branches under faults on processes.
+2. **Large archives.** List manifests from the newest known name on, and put their page lists in a block of their own. `check_sources` should take the index's word for the log that it holds.
    A root has all of its run's truncations. One server merges a 1 TiB run, which a restart repeats.
-5. **Loading.** The reconstruction's thread and the worker alternate; read the next shard during the install. Then rebuild from the runs, whose order suits that, and delete `shard-log/` and the spill file.
-6. **Branches.** Keep the cache on disk, and roll cached pages forward when the archived end moves. `branch create` at the end of the log waits up to `upload_interval`.
-7. **Stale branch pins** of a crashed `branch create` stay until `branch delete ID`. The log should record the source, so that `archive create` need not ask the page servers of an independent cluster.
-8. Metrics for the unindexed log and for reads from the archive; temporary S3 credentials, which a source's stored `credentials_file` also lacks; hedged uploads.
+3. **Loading** from the runs: see [loading.md](loading.md).
+4. **Branches.** Keep the cache on disk, and roll cached pages forward when the archived end moves. `branch create` at the end of the log waits up to `upload_interval`.
+5. **Stale pins** of a crashed `branch create` or `restore` stay until `branch delete ID`. The log should record the source, so that `archive create` need not ask the page servers of an independent cluster.
+   `dev up` on a cancelled restore times out without naming the cause.
+6. A damaged source object keeps its whole shard from loading. Its pages could get error markers instead.
+7. Metrics for the unindexed log and for reads from the archive. Sorting unindexed log for a read is not charged to `memory_limit`.
