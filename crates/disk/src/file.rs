@@ -131,6 +131,11 @@ impl DiskFile {
         Ok(self.0.file.metadata()?.len())
     }
 
+    /// Returns the space that the file takes, without its holes.
+    pub fn get_allocated_bytes(&self) -> io::Result<u64> {
+        Ok(std::os::unix::fs::MetadataExt::blocks(&self.0.file.metadata()?) * 512)
+    }
+
     /// Returns the space of `range` to the file system, and keeps the file's length. It blocks.
     pub fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
         let length = range.end.min(self.get_length()?).saturating_sub(range.start);

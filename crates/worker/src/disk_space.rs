@@ -26,6 +26,9 @@ const SCARCE_USAGE: f64 = 0.95;
 /// With less than this fraction left for live pages, or four margins, the disk is nearly full.
 const MIN_SPACIOUS_FRACTION: f64 = 0.025;
 
+/// The segments of the journal and the runs that an idle store keeps.
+const OPEN_SEGMENT_BYTES: u64 = 8 << 20;
+
 /// What the free space allows.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DiskBudget {
@@ -42,8 +45,23 @@ pub(crate) struct DiskBudget {
     max_compaction_bytes: u64,
 }
 
+/// Measures the space that replay, expiry and deallocation will return. The journal keeps up to two
+/// copies of the index.
+fn measure_transient_bytes(host: &dyn Host, store: &Store) -> u64 {
+    let usage = store.get_usage();
+    let permanent_bytes =
+        usage.stored_page_count * PAGE_SIZE as u64 + 2 * usage.index_bytes + OPEN_SEGMENT_BYTES;
+    host.measure_allocated_bytes().unwrap_or(0).saturating_sub(permanent_bytes)
+}
+
 impl DiskBudget {
-    fn compute(space: DiskSpace, store: &Store, worker_count: u64, has_reserve: bool) -> Self {
+    fn compute(
+        space: DiskSpace,
+        host: &dyn Host,
+        store: &Store,
+        worker_count: u64,
+        has_reserve: bool,
+    ) -> Self {
         let DiskSpace { free_bytes, total_bytes } = space;
         let margin_bytes = (RESERVE_BYTES * worker_count).min(total_bytes / 8).max(1);
         let missing_reserve_bytes = if has_reserve { 0 } else { margin_bytes };
@@ -63,17 +81,15 @@ impl DiskBudget {
         if shortage_fraction < 1.0 {
             free_fraction = free_fraction.min(shortage_fraction * (1.0 - SCARCE_USAGE));
         }
-        // Only half of the other data counts as free, because the journal keeps a copy of the index.
-        let usage = store.get_usage();
-        let other_bytes = (usage.disk_bytes.saturating_sub(usage.reusable_disk_bytes))
-            .saturating_sub(usage.stored_page_count * PAGE_SIZE as u64);
-        let spare_bytes = (free_bytes + other_bytes / 2 * worker_count)
-            .saturating_sub(margin_bytes + missing_reserve_bytes);
+        let count_spare_bytes = || {
+            (free_bytes + measure_transient_bytes(host, store) * worker_count)
+                .saturating_sub(margin_bytes + missing_reserve_bytes)
+        };
         let min_spare_bytes = (total_bytes as f64 * MIN_SPACIOUS_FRACTION) as u64;
         Self {
             usage: 1.0 - free_fraction,
             is_nearly_full: free_fraction < 1.0 - SCARCE_USAGE
-                && spare_bytes < min_spare_bytes.max(4 * margin_bytes),
+                && count_spare_bytes() < min_spare_bytes.max(4 * margin_bytes),
             is_replay_stopped: free_bytes < margin_bytes / 4 + missing_reserve_bytes / 2,
             truncation_reserve_bytes: truncation_reserve_bytes / worker_count,
             reserve_bytes: margin_bytes.div_ceil(worker_count),
@@ -174,7 +190,7 @@ impl DiskSpaceMonitor {
         if self.is_remainder_allocated {
             space.free_bytes += self.remainder_bytes * self.worker_count;
         }
-        self.budget = DiskBudget::compute(space, store, self.worker_count, self.has_reserve);
+        self.budget = DiskBudget::compute(space, host, store, self.worker_count, self.has_reserve);
         self.budget.limit_background_writes(store);
         if self.has_reserve || is_reserve_needed {
             return;

@@ -26,6 +26,10 @@ pub trait Host {
     fn get_disk_counters(&self) -> DiskCounters;
     /// Measures the file system of the store.
     fn measure_disk_space(&self) -> io::Result<DiskSpace>;
+    /// Measures the space that the store's files take, without their holes.
+    fn measure_allocated_bytes(&self) -> io::Result<u64> {
+        Ok(0)
+    }
     /// Allocates `byte_count` bytes of the file system, until [`Self::release_reserved_space`].
     fn reserve_space(&mut self, byte_count: u64) -> io::Result<()>;
     /// Frees the reserved bytes, if there are any.

@@ -105,7 +105,12 @@ That is one run on 12 CPUs, at 2.4% steal, of `month-end.toml --scale 0.01 --tim
 | On 24 CPUs by mistake, which left the load generator four | All log saved, and write outages of at most 0.17 s. The killed server was in sync after 3.3 s. 11% of the reads were never sent. |
 | Beside other programs on 26 cores, at 3.3% steal | Void. |
 
-The first had 0.5 s of pushback, `replay_cpu`, 2 s after a slow disk had healed. That copy rejoined with its lag just below the throttled range, but with a dense backlog.
+On 12 CPUs, with four one-core servers at `--scale 0.08 --data-scale 0.0002` and 0.6% steal, one run failed no read and saved all the log, with write outages of at most 0.17 s.
+Only the second in which the leader was killed missed 8 ms, with 16. Four such kills at `--scale 0.15` had 6.3 to 9.8 ms, and two pauses 2.1 and 2.9 ms. The seconds in which that replica returned had up to 13 ms.
+I suspected the backlog that a new leader admits at once, but a pause has the larger one, and admitting a seventh of it gave 7.3 to 12.5 ms (at 2% steal). The cause was not traced.
+Clients and replicas shared eight CPUs, and reconnect with TLS at those times.
+
+The first attempt of the table had 0.5 s of pushback, `replay_cpu`, 2 s after a slow disk had healed. That copy rejoined with its lag just below the throttled range, but with a dense backlog.
 
 ## Wrong guesses
 

@@ -30,7 +30,8 @@ buffers, where neither the compute node nor the leader can see it. So no larger 
 | **Fail the extension of tables with `ENOSPC` before live pages can stop the log** | Chosen. It is what stock PostgreSQL does on a full disk. |
 
 Only new pages take space for good. A worker reports a `full_resource` when under 15% of its store's memory remains for the index, or under 2.5% of its disk
-(at least 64 MB for each worker) would be free after replay and expiry. It counts only half of its history and journal as free, since the journal keeps a copy of the index.
+(at least 64 MB for each worker) would be free after replay and expiry. It measures its files' allocated blocks for that. The first version counted half of
+the history as free, and none of the unused slots: a test then got `ENOSPC` with 71 MB of pages on 192 MB.
 The leader names such a worker in its reply to the primary's report, unless the worker will be excluded for a copy with space. The agent then keeps a file
 that the library tests at each extension. The heartbeat cannot carry the signal, because it flushes WAL first.
 

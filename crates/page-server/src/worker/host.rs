@@ -112,6 +112,10 @@ impl Host for MachineHost {
         Ok(DiskSpace { free_bytes: space.free_bytes, total_bytes: space.total_bytes })
     }
 
+    fn measure_allocated_bytes(&self) -> io::Result<u64> {
+        StoreFile::ALL.iter().map(|file| self.files.get_file(*file).get_allocated_bytes()).sum()
+    }
+
     fn reserve_space(&mut self, byte_count: u64) -> io::Result<()> {
         self.reserve_file = Some(self.server.directory.reserve_space(byte_count)?);
         Ok(())
