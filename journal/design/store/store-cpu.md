@@ -198,6 +198,9 @@ Every answer was right, and all the log was saved. The last row lacks the last c
 
 The newer builds write 13% more images than 0.2.0 there, presumably for the controller's [headroom](../control/headroom.md), which cancels about half of the gain.
 
+On a real disk, at `--scale 0.03 --data-scale 0.0003`, two alternating rounds took 0.95 and 1.03 busy cores with 2da3bb09, and 0.93 and 0.90 with 1118c48e. Disk operations fell from
+21,400-21,500 a second to 15,300-15,400, through [neighbor replay](neighbor-replay.md), and bytes read rose by half.
+
 | Tried | Result |
 |---|---|
 | Huge pages for all tables; for the heap too | -2.4%; -4.0%. Not kept, because of their faults. |
