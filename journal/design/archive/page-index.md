@@ -59,6 +59,15 @@ A wrong step: the check of the source ran beside that of the position without be
 Computed for 3 TB and seven days, 24 TB of log: about 70 runs, of which a read needs up to 50, with three requests each and 2 MB in all. `restore` lists 37,000 manifests in 37 serial requests, reads 4,096 of them
 (1.3 GB; 15 GB took 6.6 MB), and lists up to 6,000 log directories. That is well over 5 s. PostgreSQL also copies and replays the WAL since its last checkpoint, up to 1.2 GB at 40 MB/s.
 
+### The reference run
+
+Three runs of a release build, with all files in memory, a directory archive and a busy host. The first two had 1.7% and 2.0% of steal, so their latency is void. The first missed in 25 of 156 windows. The second held, with a read p99 of
+2.2 ms in the burst, beside 2,774 old reads (p99 22 ms with the command's start, contents unchecked).
+
+**The index misses its goal of 5%.** In the second run's burst, its thread took 20.2 CPU seconds beside 83.7 for the rest of the two servers: 24%. The third paused `bench` until the preload was indexed, and took 14.4 beside 75.6: 19%,
+or 20 s for each gigabyte of small records, with the scrub. So the throttle's 3% did not apply. By the code, the preload of 6 GB sets the detector's usual rate above the burst's, for an hour; that was not confirmed by a run.
+A shorter memory is no fix, since normal load after a pause would count as a burst, and leave 30 minutes unindexed. The throttle needs a signal that a bulk load does not distort, and the cost of a record needs a profile.
+
 ### A month's bill
 
 Extrapolated for 104 TB of log, 3 TB of pages, seven days and 8 servers, at assumed prices: $23 for each of the first 50 TB and then $22, $5 for a million writes or listings, and $0.40 for a million reads.
