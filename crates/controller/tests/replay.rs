@@ -54,7 +54,7 @@ fn measure_pressure(lag_bytes: u64, replay_share: f64) -> u8 {
 fn replay_for_headroom_does_not_hide_the_core_that_is_short_of_time() {
     let [with_headroom, at_steady_lag, with_only_reads] =
         [(550, 0.5), (850, 0.5), (0, 0.0)].map(|(lag, share)| measure_pressure(lag, share));
-    assert!(with_headroom + 20 <= at_steady_lag, "{with_headroom} {at_steady_lag}");
+    assert!(with_headroom + 80 <= at_steady_lag, "{with_headroom} {at_steady_lag}");
     assert!(at_steady_lag >= 90 && with_only_reads >= 90, "{at_steady_lag} {with_only_reads}");
 }
 

@@ -30,6 +30,7 @@ pub use self::sample::{
 use self::saturation::SaturationGuard;
 pub use self::settings::ReplaySettings;
 use self::spare_slots::SpareSlotEstimator;
+use crate::filter::normalize_to_range;
 use crate::token_bucket::TokenBucket;
 
 /// The lag, as a fraction of the bound, at which the default policy settles in a long burst.
@@ -46,6 +47,11 @@ const PRESSURE_LAG_FRACTIONS: Range<f64> = 0.88..0.94;
 
 /// The additional pressure of a full core. It moves reads before the lag has grown.
 const SATURATED_PRESSURE: f64 = 100.0;
+
+/// A full core adds up to this much over these lags, so that cores with slack take its reads before
+/// it limits writers, which it does from the steady lag.
+const SLACK_PRESSURE: f64 = 60.0;
+const SLACK_LAG_FRACTIONS: Range<f64> = 0.55..STEADY_LAG_FRACTION;
 
 /// Each change of pressure is a message to every client.
 const PRESSURE_STEP: u8 = 10;
@@ -166,8 +172,10 @@ impl ReplayController {
         let lag_fraction = self.compute_lag_fraction(sample);
         let Range { start, end } = PRESSURE_LAG_FRACTIONS;
         let lag_pressure = (100.0 * (lag_fraction - start) / (end - start)).max(0.0);
+        let core_pressure = SATURATED_PRESSURE
+            + SLACK_PRESSURE * normalize_to_range(lag_fraction, SLACK_LAG_FRACTIONS);
         let pressure =
-            (lag_pressure + SATURATED_PRESSURE * self.saturation_guard.get_saturation()) as u8;
+            (lag_pressure + core_pressure * self.saturation_guard.get_saturation()) as u8;
         WorkerLoad { pressure: pressure - pressure % PRESSURE_STEP }
     }
 
