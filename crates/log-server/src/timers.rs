@@ -28,9 +28,10 @@ pub(crate) async fn run_timers(handle: LogHandle) {
     tokio::spawn(sample_steal(handle.clone()));
     let (mut next_tick_time, mut logged_role) = (Instant::now(), None);
     loop {
+        let now = Instant::now();
+        let is_tick_due = now >= next_tick_time;
         let deadline = handle.step_replica(|driver| {
-            let now = Instant::now();
-            if now >= next_tick_time {
+            if is_tick_due {
                 next_tick_time = now + TICK_INTERVAL;
                 if let Some(cause) = driver.replica.handle_tick() {
                     tracing::warn!(?cause, "handing over the leadership");
@@ -40,11 +41,14 @@ pub(crate) async fn run_timers(handle: LogHandle) {
             driver.advance_timer_deadline();
             driver.timer_deadline
         });
-        let status = handle.inspect_replica(Replica::get_status);
-        let role = (status.leader, status.disk_trust);
-        if logged_role.replace(role) != Some(role) {
-            let leader = status.leader.map(|leader| leader.0);
-            tracing::info!(term = status.term, leader, disk_trust = ?role.1, "log role changed");
+        // A status is too costly for the polls between ticks, of which each commit has two.
+        if is_tick_due {
+            let status = handle.inspect_replica(Replica::get_status);
+            let role = (status.leader, status.disk_trust);
+            if logged_role.replace(role) != Some(role) {
+                let leader = status.leader.map(|leader| leader.0);
+                tracing::info!(term = status.term, leader, disk_trust = ?role.1, "log role changed");
+            }
         }
         tokio::select! {
             () = sleep_until(deadline) => {}
