@@ -9,6 +9,7 @@ mod tests;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
@@ -84,6 +85,8 @@ pub(crate) struct TrustTable {
     /// The same on the kernel's monotonic clock.
     start_clock_millis: u64,
     next_renewal_millis: AtomicU64,
+    /// Wakes the renewal thread, which ends when this is dropped.
+    renewal_sender: SyncSender<()>,
     /// The thread of each verification.
     #[cfg(test)]
     verifying_threads: Mutex<Vec<thread::ThreadId>>,
@@ -92,17 +95,27 @@ pub(crate) struct TrustTable {
 impl TrustTable {
     /// Loads the files that `config` names, or returns `None` for a cluster without TLS.
     pub fn load(config: &ClusterConfig) -> io::Result<Option<Arc<Self>>> {
-        Ok(TlsContext::load(config)?.map(|context| {
-            Arc::new(Self {
-                context,
-                chains: Mutex::default(),
-                start_clock_millis: read_clock_millis(ClockId::Monotonic),
-                start_time: Instant::now(),
-                next_renewal_millis: (RENEWAL_INTERVAL.as_millis() as u64).into(),
-                #[cfg(test)]
-                verifying_threads: Mutex::default(),
-            })
-        }))
+        let Some(context) = TlsContext::load(config)? else { return Ok(None) };
+        let (renewal_sender, renewal_receiver) = sync_channel(1);
+        let table = Arc::new(Self {
+            context,
+            chains: Mutex::default(),
+            start_clock_millis: read_clock_millis(ClockId::Monotonic),
+            start_time: Instant::now(),
+            next_renewal_millis: (RENEWAL_INTERVAL.as_millis() as u64).into(),
+            renewal_sender,
+            #[cfg(test)]
+            verifying_threads: Mutex::default(),
+        });
+        let weak_table = Arc::downgrade(&table);
+        let run_renewals = move || {
+            let tables = renewal_receiver.iter().map_while(|()| weak_table.upgrade());
+            tables.for_each(|table| table.renew_verdicts())
+        };
+        // Starting a thread can block for milliseconds, so no socket read or write does it. Without
+        // the thread, `check_trust` renews each verdict when it expires.
+        let _ = thread::Builder::new().name("trust".to_owned()).spawn(run_renewals);
+        Ok(Some(table))
     }
 
     /// Returns the entry of `chain`, which a handshake has just verified with `snapshot`.
@@ -148,12 +161,11 @@ impl TrustTable {
     }
 
     #[cold]
-    fn start_renewal(self: &Arc<Self>, now_millis: u64) {
+    fn start_renewal(&self, now_millis: u64) {
         let next_millis = now_millis + RENEWAL_INTERVAL.as_millis() as u64;
         if self.next_renewal_millis.fetch_max(next_millis, Relaxed) <= now_millis {
-            let (table, builder) = (self.clone(), thread::Builder::new().name("trust".to_owned()));
-            // Without the thread, `check_trust` renews each verdict when it expires.
-            let _ = builder.spawn(move || table.renew_verdicts());
+            // A full channel already has a renewal that has not started.
+            let _ = self.renewal_sender.try_send(());
         }
     }
 
