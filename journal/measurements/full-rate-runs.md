@@ -133,3 +133,25 @@ We suspected slack, and alternated with a build without it on a Zen 3 VM. The bu
 
 Slack costs 15% more images and 2.5% more busy time, and does not explain the tail. Before the steady runs' bursts, 191,118 and 2,301 reads failed.
 Reads alone fill eight Zen 3 cores, and the saturation guard then held the writers at 5 MB/s.
+
+## With the cheaper store, and the fixes to the guard and to second 0
+
+Zen 3, full length, alternating with the servers of 2da3bb09 under the same generator. [The manual](../../docs/benchmarks.md#the-full-rate-run) has four
+runs on eight cores, of which three hold. At the full rate the host then withheld too much, and the late generator shed reads:
+
+| Servers | Steal | Saved | Failed reads in the burst; after it |
+|---|---|---|---|
+| 2da3bb09 | 15%, void | 56% | 1,561,590; 191,618 |
+| New | 21%, void | 60% | 2,401,578; 470,363 |
+
+Runs with a burst of 15 s and 40 or 50% of the pages, on 16 Zen 3 cores. None holds. The others are under [the log](../design/log/commit-tail.md) and
+[balancing](../design/client/read-balancing.md).
+
+| Scale | Build | Steal | Saved | Read p99, ms | Other |
+|--:|---|---|---|---|---|
+| 1 | Short slices in the log | 0.52, 25%, void | 97, 50% | 22, failed | The second had replay that yields, and 1.2 million failed reads |
+| 1 | 56a49f07 | 9.8, 1.6%, void | 62, 87% | 111, 26 | The first had 1,399 failed reads |
+| 1 | And the guard's fix, more pressure, replay that yields | 2.1, 1.3%, void | 91, 86% | 43, 39 | |
+| 0.65 | Those two builds | 5.5, 1.5%, void | All | 13, 6.2 | |
+| 0.5 | More pressure; and replay that yields | 2.3%, void; 0.34% | All | 4.2; 2.2 | 9 and 4 slow seconds of 19 |
+| 0.36, on 8 cores | The same two | 0.25; 0.18% | All | 2.4; 1.4 | 2 and 1 slow seconds |

@@ -53,5 +53,24 @@ So below saturation the tail is the log's: the three replicas used 3.8 of their 
 | Finding | Remedy |
 |---|---|
 | At the full rate, workers are busy. | Cheaper reads, records and images. |
-| Below it, reads wait for the slower follower. | Shorter queues for the log's threads. |
-| On a full core, replay keeps a quarter of the time while reads queue. | Replay must yield to a backlog of reads. |
+| Below it, reads wait for the slower follower. | Less CPU in the log. [Changes to its scheduling](../design/log/commit-tail.md) gained nothing. |
+| One full worker limits writers while others have slack. | [More pressure](../design/client/read-balancing.md) on that worker. |
+
+## With the cheaper store and that pressure
+
+No quiet machine could run the full size, so this is `--scale 0.45` on eight Zen 3 cores, with 0.05% steal. **It holds.** Shares are from the workers' own timers.
+
+| | Normal | Burst | After |
+|---|---|---|---|
+| Time; the least that the schedule allows, s | 9; 9 | 60; 60 | 9; 9 |
+| Busy page server cores; the limit, as above | 4.0; 2.0 | 7.2; 3.9 | 4.4; 2.3 |
+| Busy share of the median worker; the 90th percentile; the last | | 88; 90; 91% | |
+| Their median lag | | 55% for all | |
+| Cores for oldest-first replay; urgent replay; reads, indexing and the rest; waiting | | 2.25; 0.08; 4.7; 0.9 | |
+| Read p50; p99, ms | 0.09; 0.37 | 0.24; 0.99 | 0.09; 0.46 |
+| Commit p50; p99, ms | 1.2; 2.0 | 1.6; 2.6 | 1.2; 1.9 |
+
+That is 1.8 times a limit that was estimated on the faster Zen 5. No worker is last: those with more records serve fewer reads.
+
+**What stands in the way of the full rate.** In proportion it needs 16 busy Zen 3 cores. The generator's ten threads are 85% busy, and the log uses 3.7 of
+its five CPUs. With all 32 virtual CPUs busy, steal was over 0.5% in each of the ten runs at `--scale 1`. Slack takes 14% more images, or about 4% of the busy time.

@@ -69,3 +69,29 @@ The limit on replay capacity now also waits for 0.5 s of saturation. That was no
 [Slack](../control/headroom.md) spends spare time on replay. In its first full-rate run the 16 cores were 95% busy on average, so their pressures differed little,
 and one worker caused 7 s of pushback. Pressure now leaves out the replay that the steady lag would avoid: 13% of it at a lag of 55%, by the
 cube root that fits the rated skew. A full core with slack then reports 20 to 30 less than one without. This follows from the law, and no pair of runs isolates it.
+
+## Full cores with slack took too few reads
+
+The limit on writers holds the last worker at a lag of about 86%, below the 88% at which lag adds pressure. So that worker kept three quarters of its reads
+while the others idled at a lag of 55%. A full core now adds up to 60 more between those two lags.
+
+The burst of `month-end.toml --scale 0.5 --time-scale 0.0125 --data-scale 0.00125 --max-apply-lag 210GB --tls` on eight Zen 3 cores, in the order of the runs.
+All but two are void, and steal decides more than the variant does.
+
+| Variant | Steal | Saved | Pushback, s | Workers' median lags, % | Read p99, ms | Reads a second that waited 1 ms for a core |
+|---|--:|--:|--:|---|--:|--:|
+| Before | 3.0% | 99% | 6.8 | 57-87 | 5.8 | 7,700 |
+| **More pressure** | 2.3% | All | 6.8 | 73-88 | 4.4 | 5,000 |
+| Before | 8.2% | 92% | 7.0 | 61-88 | 6.7 | 12,400 |
+| **More pressure** | 3.1% | All | 5.1 | 71-81 | 5.4 | 6,100 |
+| And replay yields to 200 us of reads | 1.2% | All | 3.7 | 58-63 | 3.2 | 1,500 |
+| The same for 400 us | 0.49% | All | 0 | 55-64 | 2.4 | 1,200 |
+| More pressure, and a guard from 1 ms | 0.11% | All | 0 | 55-59 | 2.5 | 1,000 |
+| And replay yields to 200 us | 2.1% | All | 5.3 | 64-78 | 4.1 | 2,600 |
+
+We kept the pressure, since it narrows the lags. Its gain in throughput is not resolved. Two changes were not kept:
+
+- **Replay that yields to a backlog of reads**, for 2 ms instead of 0.6. At the full rate its share fell only from 24 to 22%, and the tail was no shorter in two pairs.
+- **A saturation guard from a mean latency of 1 ms** instead of 2. It showed no gain.
+
+Not tried on whole runs: a background quantum of 500 us on a full core. On one saturated worker it gave about 5% more replay, and raised read p99 from 1.3 to 2.3 ms.

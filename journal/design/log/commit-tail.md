@@ -45,3 +45,23 @@ themselves. It saves no CPU. A single thread for clients is nearly full at this 
 ## Wrong guess
 
 That validation had to leave the lock. It depends on the log's tail for PostgreSQL, and its cost was the table's misses.
+
+## The log on five shared CPUs
+
+Below saturation on Zen 3, 3 to 12% of reads wait over 1 ms for their position, and the three replicas use 3.6 to 3.9 of their five CPUs.
+With nine CPUs, at half of the load, 0.5 to 2% wait. The leader needs 1.1 to 1.4 cores even at 40 MB/s, for 24,000 appends a second.
+One run each at `--scale 0.75`, on a busy host, so all but one are void:
+
+| Variant | Steal | Log cores | Reads a second that waited for their position | Commit p50, ms |
+|---|---|---|---|---|
+| None | 6.6, 2.1% | 3.7, 3.9 | 15,700; 22,400 | 561, 12 |
+| The fan-out on its own thread | 0.9% | 3.8 | 20,800 | 7.8 |
+| And time slices of 100 or 500 us for the commit path | 4.7, 3.3, 4.3% | 3.6, 3.7, 3.7 | 14,300; 17,200; 13,000 | 422, 21, 103 |
+| The leader's network threads sleep 100 us before they park | 1.6% | 3.9 | 22,200 | 8.4 |
+| The same with short slices; with 250 us | 3.7; 1.5% | 3.7; 3.7 | 18,500; 18,000 | 16; 5.9 |
+| 100 us, and one network thread | 0.3% | 3.6 | 5,000 | 6.9 |
+
+None was kept. Short slices always had more steal than the run beside them. The last row deserves another trial, but its one thread is nearly full.
+
+A profile showed that the timer task built the replica's whole status, under its lock, at each wake-up: an estimated 0.08 cores. It now does so only
+at ticks. That gain is not resolved, and **the log uses 12 to 15% more CPU than in 0.2.0**, for a lower commit p99.

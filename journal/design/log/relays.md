@@ -111,7 +111,7 @@ With `log_throughput --rate 350`, the medians of eight pairs were 4.4 ms for com
 ## The thresholds and the failure handling
 
 A growing cluster changes how the log reaches its workers, without configuration.
-[Benchmarks](../../../docs/benchmarks.md#large-clusters) has the figures, and [placement](../../../docs/operations.md#add-page-servers) the choice of `shard_count`.
+[Benchmarks](../../measurements/earlier-releases.md#large-clusters) has the figures, and [placement](../../../docs/operations.md#add-page-servers) the choice of `shard_count`.
 
 | Size | Change |
 |---|---|

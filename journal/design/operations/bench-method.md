@@ -123,7 +123,7 @@ outside, and run `run-nodes.sh` again after a crash or on a replaced machine. En
 Each client machine runs its share of the clients (`bench --machine INDEX/COUNT`). At the end the machines exchange
 the seeds of their appends, and each checks its own reads. The first machine writes the report. They reach it at port
 7399 and each other at ephemeral ports. That traffic holds only seeds and statistics, and is not encrypted.
-[Fault runs](../../measurements/fault-runs.md) and [benchmarks](../../../docs/benchmarks.md#large-clusters) have results.
+[Fault runs](../../measurements/fault-runs.md) and [benchmarks](../../measurements/earlier-releases.md#large-clusters) have results.
 
 ## Load tests on captured WAL
 

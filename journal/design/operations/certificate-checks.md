@@ -27,7 +27,7 @@ and moves all deadlines. It verifies a chain only if the chain is new or expired
 A check that finds its deadline passed renews the verdict itself, before any byte moves. So safety does not depend on
 the thread, only latency does. That path runs after a suspension, or if the thread is over 250 ms late.
 
-The thread lasts for one renewal. A permanent one would wake in an idle Python process, and be missing after its `fork`.
+The thread at first lasted for one renewal, so that none would be missing after a `fork`. The last section says why it now lasts.
 
 Signature verifications in one process with 900 connections to 7 nodes, by count:
 
@@ -48,3 +48,18 @@ of `trust` threads within a quarter of a second, which verified chains that a ha
 
 A lone certificate's verdict now starts from its handshake. The verifier states its expiry before it checks any signature. A chain with
 intermediates is still verified once in the background. One table for a whole process was the alternative, but it would share locks across a `fork`.
+
+## Starting the thread was the rest
+
+Second 0 still had a read p99 of 6 to 40 ms, also without steal. A throwaway probe listed each gap between a load thread's turns, with its CPU time.
+Nearly all threads stopped at the same moment for 5 to 20 ms, off the CPU and outside the run queue, about 750 ms after their clients were created.
+That is the first renewal, at which 48 clients each started a thread from a socket call. We take the wait for the process's `mmap` lock.
+
+Each table now starts one thread when it is loaded. The thread sleeps on a channel and ends with the table. A child of `fork` needs its own client anyway.
+
+| Second 0, on Zen 3 with under 0.5% steal | Read p99, ms | Longest delay of a load thread, ms |
+|---|---|---|
+| Before, five runs | 0.6, 1.1, 8.6, 10.7, 12.4 | 9 to 20 |
+| After, two runs | 0.4, 0.4 | 1 |
+
+Wrong guesses: the host's wake-up of idle CPUs, page faults, and cold caches. A profile on three threads showed nothing, since the wait uses no CPU.
