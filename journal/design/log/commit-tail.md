@@ -49,7 +49,7 @@ That validation had to leave the lock. It depends on the log's tail for PostgreS
 ## The log on five shared CPUs
 
 Below saturation on Zen 3, 3 to 12% of reads wait over 1 ms for their position, and the three replicas use 3.6 to 3.9 of their five CPUs.
-With nine CPUs, at half of the load, 0.5 to 2% wait. The leader needs 1.1 to 1.4 cores even at 40 MB/s, for 24,000 appends a second.
+With nine CPUs, at half of the load, 0.5 to 2.6% wait. The leader needs 1.1 to 1.4 cores even at 40 MB/s, for 24,000 appends a second.
 One run each at `--scale 0.75`, on a busy host, so all but one are void:
 
 | Variant | Steal | Log cores | Reads a second that waited for their position | Commit p50, ms |
