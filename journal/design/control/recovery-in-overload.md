@@ -68,6 +68,10 @@ A worker now also reports its received position less its pending cost in log byt
 With reads, and every answer checked: `overload.toml --scale 0.02 --time-scale 0.06 --data-scale 0.0003 --no-archive --faults faults/crash-in-overload.toml`
 recovered in 23.7 s. Writers had 2.0 of their 4.4 MB/s, and 1.8 in the slowest seconds. No read failed when the other copy was killed. That is one run, at 4% steal.
 
+A harder run had three servers, records of 40 us at 2.4 times the capacity, a fifth of them on two pages, and reads up to 30 s old. Servers were down for 15, 10, 8 and 3 s,
+and the log leader failed during two of their recoveries. They took 18.9, 7.3, 12.2 and 4.3 s. All 410,000 pages were right, and no read failed.
+Read p99 was 4 to 10 ms in most seconds, at 2.8% steal. It was 110 to 660 ms in seven: at the start, at faults, and just before the first copy rejoined. The hot pages had 369 ms.
+
 **What stands in the way.** In the third case, 18.9 of 21.5 busy seconds are still the copy's own replay. The floor is one version for each changed page, 80,000 in 2.4 s.
 Reaching it needs a store that accepts a version ahead of its received position, and then keeps the records before it only as history.
 
@@ -124,6 +128,7 @@ The first attempt of the table had 0.5 s of pushback, `replay_cpu`, 2 s after a 
 
 ## Not solved
 
+- When writers are released at once, the limit on hot page replay lets chains reach 800 ms. That is the likely cause of the slow seconds above, which were not traced.
 - The peer has no versions before `history`, so a copy redoes the earlier part of a longer outage itself.
 - A copy that rejoins at a sustained load can slow writers briefly, as above.
 - An empty store does not index the log while it loads from the archive. As a shard's last copy, it stops writers once they have used up the lag bound.
