@@ -52,7 +52,7 @@ pub(crate) struct ClientState {
     pub started_page_count: usize,
     /// The id of the client's `watch_load` request, and the last reply to it.
     pub load_watch: Option<(u64, WorkerLoad)>,
-    /// Whether it waits for a turn or has the turn.
+    /// Whether it waits for a turn or has the turn. With no requests, it waits for the end of a round.
     is_scheduled: bool,
     class: ClientClass,
     served_page_count: usize,
@@ -67,10 +67,21 @@ impl ClientState {
     /// Returns how many pages a turn may take if the store answers them at once. Their replies are
     /// sent at its end and so need no window, unless the client may not be reading.
     pub fn get_turn_pages(&self, window_room: usize) -> usize {
-        let is_reading = self.class == ClientClass::Established
+        let is_whole_turn = window_room >= PAGES_PER_TURN || (window_room > 0 && self.is_reading());
+        if is_whole_turn { PAGES_PER_TURN } else { window_room }
+    }
+
+    /// Returns whether the client is known to read its replies.
+    fn is_reading(&self) -> bool {
+        self.class == ClientClass::Established
             && self.sink.get_queued_bytes() == 0
-            && self.sink.get_send_window() == usize::MAX;
-        if is_reading && window_room > 0 { PAGES_PER_TURN } else { window_room.min(PAGES_PER_TURN) }
+            && self.sink.get_send_window() == usize::MAX
+    }
+
+    fn wake_reader(&mut self) {
+        if let Some(waker) = self.turn_waker.take() {
+            waker.wake();
+        }
     }
 }
 
@@ -204,6 +215,12 @@ impl ClientTable {
         self.clients[client].queued_page_count <= self.get_max_queued_pages(client) / 2
     }
 
+    /// Returns whether the client has emptied its queue, and gets no turn before the current backlogs.
+    pub fn is_waiting_for_round(&self, client: ClientId) -> bool {
+        let state = &self.clients[client];
+        state.is_scheduled && state.requests.is_empty()
+    }
+
     /// Returns whether every accepted request has been answered and sent.
     pub fn is_drained(&self) -> bool {
         self.clients.values().all(|state| {
@@ -289,17 +306,27 @@ impl ClientTable {
     pub fn start_turn(&mut self, total_started_count: usize) -> Option<(ClientId, usize)> {
         loop {
             let client = self.pop_next_client(total_started_count)?;
-            if let Some(state) = self.clients.get_mut(client) {
-                let send_window = state.sink.get_send_window();
-                state.is_blocked = send_window == 0;
-                self.initial_queued_count = state.queued_page_count;
-                let class = state.class;
-                let used_count =
-                    state.started_page_count + state.sink.get_queued_bytes() / PAGE_SIZE;
-                let window_pages =
-                    self.get_window_pages(class).min(send_window.div_ceil(PAGE_SIZE));
-                return Some((client, window_pages.saturating_sub(used_count)));
+            let Some(state) = self.clients.get_mut(client) else { continue };
+            if state.requests.is_empty() {
+                state.is_scheduled = false;
+                state.wake_reader();
+                continue;
             }
+            let send_window = state.sink.get_send_window();
+            state.is_blocked = send_window == 0;
+            self.initial_queued_count = state.queued_page_count;
+            let class = state.class;
+            let used_count = state.started_page_count + state.sink.get_queued_bytes() / PAGE_SIZE;
+            let mut window_pages =
+                self.get_window_pages(class).min(send_window.div_ceil(PAGE_SIZE));
+            // While the disk keeps up, small windows would only split the replies into more sends.
+            if window_pages < PAGES_PER_TURN
+                && total_started_count * PAGE_SIZE < self.reply_bytes / 2
+                && self.clients[client].is_reading()
+            {
+                window_pages = PAGES_PER_TURN;
+            }
+            return Some((client, window_pages.saturating_sub(used_count)));
         }
     }
 
@@ -317,8 +344,13 @@ impl ClientTable {
             state.sink.mark_as_established();
         }
         if had_room {
-            if let Some(waker) = state.turn_waker.take() {
-                waker.wake();
+            state.wake_reader();
+            if state.requests.is_empty()
+                && state.class == ClientClass::Established
+                && self.turns.are_first_turns_limited()
+            {
+                state.is_scheduled = true;
+                self.turns.push_backlog_turn(state.class, client);
             }
             return self.schedule_client(client);
         }

@@ -269,12 +269,18 @@ impl<H: Host> Worker<H> {
         self.reads.clients.has_short_queue(client)
     }
 
+    /// Returns whether a new request of `client` would wait for a turn of every client with a
+    /// backlog. The caller should leave it in the socket, where later ones join it.
+    pub fn is_waiting_for_round(&self, client: ClientId) -> bool {
+        self.reads.clients.is_waiting_for_round(client)
+    }
+
     /// Returns how many established clients with a new request wait for their turn.
     pub fn count_waiting_clients(&self) -> usize {
         self.reads.clients.count_waiting_clients()
     }
 
-    /// Wakes `waker` once, when the queue of `client` has become shorter.
+    /// Wakes `waker` once, when the queue of `client` has become shorter or its round has ended.
     pub fn wake_after_turn(&mut self, client: ClientId, waker: std::task::Waker) {
         self.reads.clients.wake_after_turn(client, waker);
     }

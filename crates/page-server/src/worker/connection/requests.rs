@@ -64,13 +64,7 @@ impl RequestReader {
                 is_established = true;
                 self.connection.raise_unsent_limit()?;
             }
-            let gate = self.cell.get_receive_gate(is_established);
-            let mut gate_delay = Duration::ZERO;
-            if !gate.try_take_permit() {
-                let start_time = Instant::now();
-                gate.wait_for_permit().await;
-                gate_delay = start_time.elapsed();
-            }
+            let gate_delay = self.wait_for_receive_permit(is_established).await;
             // Even a receive without a whole frame needs the turn that replaces its permit.
             self.cell.has_input.notify_one();
             let frame = self.connection.reader.read_frame().await?;
@@ -84,6 +78,24 @@ impl RequestReader {
                 Box::pin(self.wait_for_batch(now, (delay / 4).min(MAX_BATCHING_PAUSE))).await?;
             }
         }
+    }
+
+    /// Returns how long it has waited.
+    async fn wait_for_receive_permit(&self, is_established: bool) -> Duration {
+        let (cell, client, mut start_time) = (&self.cell, self.client, None);
+        let has_round_ended = || !cell.borrow_worker().is_waiting_for_round(client);
+        if !has_round_ended() {
+            start_time = Some(Instant::now());
+            // The timeout lets control requests pass while a stalled disk holds up the round.
+            let round = timeout(MAX_BATCHING_PAUSE, wait_for_queue(cell, client, has_round_ended));
+            let _ = Box::pin(round).await;
+        }
+        let gate = cell.get_receive_gate(is_established);
+        if !gate.try_take_permit() {
+            start_time.get_or_insert_with(Instant::now);
+            gate.wait_for_permit().await;
+        }
+        start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     async fn wait_for_room(&mut self) -> Result<(), TransportError> {

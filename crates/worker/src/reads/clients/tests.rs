@@ -10,7 +10,10 @@ use surgepage_format::Position;
 use surgepage_protocol::message::GetPages;
 use surgepage_store::ReadKind;
 
-use super::turns::{ESTABLISHED_WEIGHT, MAX_CONSECUTIVE_FIRST_PAGES, MIN_CONSECUTIVE_FIRST_PAGES};
+use super::turns::{
+    BACKLOG_WEIGHT, ESTABLISHED_WEIGHT, MAX_CONSECUTIVE_FIRST_PAGES, MIN_CONSECUTIVE_FIRST_PAGES,
+    TURN_COST_PAGES,
+};
 use super::*;
 
 const REPLY_BYTES: usize = 2 << 20;
@@ -34,6 +37,11 @@ impl ReplySink for TestSink {
 /// Adds a client that has requested `page_count` pages.
 fn add_client(table: &mut ClientTable, is_full: &Rc<Cell<bool>>, page_count: usize) -> ClientId {
     let client = table.add_client(Box::new(TestSink { is_full: is_full.clone() }));
+    push_requests(table, client, page_count);
+    client
+}
+
+fn push_requests(table: &mut ClientTable, client: ClientId, page_count: usize) {
     let (position, page_ids) = (Position(0), &[PageId::default().to_bytes()]);
     let message = GetPages { position, epoch: 0, wait_timeout: Duration::ZERO, page_ids };
     for _ in 0..page_count {
@@ -42,7 +50,6 @@ fn add_client(table: &mut ClientTable, is_full: &Rc<Cell<bool>>, page_count: usi
             Request::for_pages(0, &message, ReadKind::Client, Instant::now()),
         );
     }
-    client
 }
 
 /// Runs a turn that answers at most one page. Returns its client and how many it could have started.
@@ -160,4 +167,67 @@ fn lone_reads_precede_backlogs_without_starving_them() {
         backlogged_clients.contains(&run_turn(table).unwrap().0)
     });
     assert_eq!(backlog_turns.count(), 10);
+}
+
+/// Adds a client that has read enough pages to be established, and has no request.
+fn add_established_client(table: &mut ClientTable) -> ClientId {
+    let client = add_client(table, &Rc::default(), ESTABLISHING_PAGES);
+    count_turns(table);
+    client
+}
+
+/// Runs a turn that answers all the pages that it may. Returns its client.
+fn run_whole_turn(table: &mut ClientTable) -> ClientId {
+    let (client, window_room) = table.start_turn(0).unwrap();
+    let state = &mut table.clients[client];
+    let page_count = state.get_turn_pages(window_room).min(state.requests.len());
+    state.requests.drain(..page_count);
+    state.queued_page_count -= page_count;
+    table.finish_turn(client, true);
+    client
+}
+
+#[test]
+fn closed_loops_of_lone_reads_leave_backlogs_their_share() {
+    let table = &mut ClientTable::new(REPLY_BYTES);
+    let clients = [(); 192].map(|()| add_established_client(table));
+    let (lone_readers, backlogged_clients) = clients.split_at(32);
+    backlogged_clients.iter().for_each(|client| push_requests(table, *client, 1000));
+    let mut lone_turn_count = 0;
+    for _ in 0..20 * clients.len() {
+        for &client in lone_readers {
+            if table.clients[client].requests.is_empty() {
+                push_requests(table, client, 1);
+            }
+        }
+        lone_turn_count += usize::from(lone_readers.contains(&run_whole_turn(table)));
+    }
+    let lone_cost = lone_turn_count * (TURN_COST_PAGES + 1);
+    let backlog_cost = (20 * clients.len() - lone_turn_count) * (TURN_COST_PAGES + PAGES_PER_TURN);
+    assert!(lone_turn_count >= 20 * lone_readers.len(), "{lone_turn_count}");
+    assert!(lone_cost * BACKLOG_WEIGHT <= backlog_cost * 11 / 10, "{lone_cost}, {backlog_cost}");
+}
+
+#[test]
+fn light_client_never_waits_for_a_round_of_backlogs() {
+    let table = &mut ClientTable::new(REPLY_BYTES);
+    let [light_client, backlogged_clients @ ..] = [(); 49].map(|()| add_established_client(table));
+    backlogged_clients.iter().for_each(|client| push_requests(table, *client, 1000));
+    (0..4 * backlogged_clients.len()).for_each(|_| _ = run_whole_turn(table));
+    for _ in 0..1000 {
+        assert!(!table.is_waiting_for_round(light_client));
+        push_requests(table, light_client, 1);
+        assert_eq!(run_whole_turn(table), light_client);
+        run_whole_turn(table);
+    }
+}
+
+#[test]
+fn small_window_covers_a_whole_turn_only_while_few_reads_are_started() {
+    let table = &mut ClientTable::new(REPLY_BYTES);
+    let clients = [(); 192].map(|()| add_established_client(table));
+    clients.iter().for_each(|client| push_requests(table, *client, 100));
+    let half_count = REPLY_BYTES / PAGE_SIZE / 2;
+    let rooms = [half_count - 1, half_count].map(|count| table.start_turn(count).unwrap().1);
+    assert_eq!(rooms, [PAGES_PER_TURN, MIN_WINDOW_PAGES]);
 }
