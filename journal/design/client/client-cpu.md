@@ -70,3 +70,9 @@ the checks have a task of their own, the second copy's state is read only if the
 
 One early pair had shown 28 against 22 samples, which was noise. The misses probably moved to the next access of the same lines. The two crates are under a tenth of a read, so
 0.75 is out of reach over TCP; [socket-cpu.md](../store/socket-cpu.md) has the comparison with datagrams.
+
+## What a redesign could still gain
+
+On a 2.1 GHz Xeon, the full-rate run's load threads are busy for 18 to 23 us a read, depending on the log rate. A [bare C client](../store/socket-cpu.md#a-saturated-intel-worker) needs 9.9 us for the sockets, and
+AES-GCM and the frame's checksum take 2.4. The generator's own code takes about 3.2, and there is one append for ten reads. The client and transport crates together have 2.0 us, and no function of theirs over 0.3.
+With tokio's timer and two wake-ups, a read path that cost nothing would save about 3 us, or 15%. So it was not rebuilt. Only datagrams as well, at 2.5 us less, would come near 0.75.

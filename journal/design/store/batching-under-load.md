@@ -46,3 +46,32 @@ and the clients' [windows](../client/read-overload.md) shrink their batches. The
 
 Built and dropped, for the same lack of evidence: refusing a full queue after 10 ms only once it has not been empty for 100 ms. A burst would then wait in its socket instead of being refused.
 It is the next thing to measure, with enough idle cores for the clients.
+
+## The collapse in an overload
+
+With idle cores for the clients, the cause showed. One Intel core at 2.1 GHz answered 102,000 reads a second without a failure, and then only 60,000 for as long as more were offered.
+Latency inside the server had two modes: half of the reads took under 2 ms, and the others 20 to 100 ms. A send held two pages on average.
+
+Refusals had shrunk the windows of some clients to one or two reads. Their queues were always empty, so each of their reads had a first turn, and the next one followed within a millisecond.
+Backlogs got over half of the *pages*, but a lone read costs four times as much, so they got an estimated quarter of the *time*. They waited, were refused, and became lone readers too.
+
+| Change | Why |
+|---|---|
+| A turn costs 3 pages beside its own. While first turns have over a third of the cost, a client that empties its queue joins the backlogs' round, and its socket is not read until that ends. | It is FQ-CoDel's rule for sparse flows. Every client then has one receive and one send in a round. |
+| Below that share, nothing changes. | The plain rule would make a light client wait for 48 scans, about 4 ms. A third of a core covers the rated load. |
+| A client that reads its replies may start 16 pages whatever its window, while started reads take under half of the reply memory. | Among 192 clients a window is 2 to 6 pages, so a few cache misses ended a turn. A disk that does not keep up restores the windows. |
+
+The first change alone raised the sends of 15 or 16 pages to 71% of all pages, in a development build. The two were not timed apart.
+Thousands of pages a second in consecutive 2 s of an overload, with 192 clients, TLS, 7 polling load threads, files in memory and 0-4% steal. The builds alternated:
+
+| Workload | Offered | b4d03ad8 | After |
+|---|--:|---|---|
+| 2,000 pages, 1 MB/s of log | 160 | 88, 80, 71, 75 | 107, 111, 112, 108 |
+| The same again | 160 | 83, 73, 69, 73 | 109, 104, 92, 93 |
+| 100,000 pages, 87% misses | 90 to 150 | 71, 72, 72, 71 | 87, 80, 88, 84 |
+| 2,000 pages, 10 kB/s of log | 160, then 240 | 154, 126, 141 | 149, 145, 148 |
+
+The first workload gets slower by itself, as its chains grow. In the last one, no read failed at 140,000 in either build; at 160,000, 7.8% failed before and 0.2% after.
+The new build also had that hour's other commits. Not run: a real disk, and 3 or 10 times the peak, for which the generator needs 24 cores.
+
+What remains is the cost of a page in a full batch, under 7 us, and about 8,000 refusals a second, by which the clients' windows find their limit.

@@ -179,3 +179,30 @@ after 10 ms. With 140,000 reads a second offered to one core, in memory, one run
 
 With 160,000 a second offered to two workers on one real disk for 30 s, they served 65,000 a second, and memory levelled
 off at 0.96 of its limit. Writers had 6.5 s of pushback in that run.
+
+## A saturated Intel worker
+
+The plan was a worker that polls its own sockets through io_uring, without a task for a connection. Each lever was bounded first, and **none was built.**
+The full-rate run of b4d03ad8 on a 2.1 GHz Xeon has no polling in its workers. They spend 60.5 us for each read, with its share of the log and of replay:
+
+| Part | us | Could a new loop remove it? |
+|---|--:|---|
+| The store, its files, checksums and copies | About 43 | No |
+| The kernel's sockets, with the log's | About 9 | No; see below |
+| AES-GCM, frame checksums | 2.2, 0.4 | No. 0.7 of the first is the setup for each record. |
+| The copy into the reply frame | 0.3 | Its cache miss would move to the cipher. |
+| tokio, transport, connection task, read queues, clock | 1.2, 1.0, 0.5, 0.7, 0.6 | About half, or 3% of the worker. No symbol has over 0.3. |
+
+The C program ran again on that machine: three server threads with 48 connections and 15,600 reads a second each, and two client threads. One run, with the variants in turn, in us for each read:
+
+| Server loop | Work between polls | Server | Its sends for each read | Client |
+|---|--:|--:|--:|--:|
+| epoll | 200 us | 10.2 | 0.89 | 9.9 |
+| io_uring: multishot receive, provided buffers, fixed files, one submission for all sends | 200 us | 10.5 | 0.95 | 9.6 |
+| `poll`, so that a sender runs no epoll callback | 200 us | 12.4 | 0.94 | 9.5 |
+| epoll | 500 us | 9.9 | 0.89 | 9.6 |
+| epoll | 1,000 us | 8.9 | 0.82 | 9.0 |
+| UDP with one socket and segmentation offload | 200 us | 8.3 | 1.00 | 7.4 |
+
+Our worker is within about 10% of that loop in the kernel. The full-rate run sends 600,000 segments a second for 548,000 requests and replies and the log, so pure acknowledgements are few.
+Datagrams would again save 3% of a worker. [Longer turns](worker-loop.md#longer-turns-on-a-saturated-worker) save 4% but cost latency, and [a profile-guided build](whole-program-settings.md) saves 6%.

@@ -71,6 +71,22 @@ Images a second in two runs, with a standard error of 2%, and the mean latency i
 Not polling again after reads gains nothing. A quantum of 200 us gains about 5%. The latency at 300 us explains why that quantum once failed ([socket-cpu.md](socket-cpu.md)):
 reads kept their 200 us, and so got under half of the core. The read quantum and the delay were therefore doubled with it, which keeps every share.
 
+## Longer turns on a saturated worker
+
+The same method, with an eighth of the full-rate run on two Intel cores, and 0.1-4% steal. The read quantum and the delay grew with the background quantum. Replays a second
+relative to 200 us, adjusted to equal reads and log, in two runs of two workers. The next column is from one run with 25,000 reads a second for each worker, not adjusted. Each p99 is from a whole run with one setting.
+
+| Background quantum | Sockets are polled | Replays | With more reads | Receives for each read | Read p99, ms |
+|---|---|--:|--:|--:|--:|
+| 200 us | After every turn | 1 | 1 | 0.95 | 1.3, 1.6 |
+| 500 us | After every turn | About 1.05, in another run | | | 2.3 |
+| 800 us | After every turn | 1.04-1.10 | 1.17-1.19 | 0.88 | 3.7 |
+| 800 us | Once for each quantum | 1.06-1.12 | 1.33 | 0.79 | 5.4 |
+| 200 us | Every 800 us | 1.03-1.06 | 1.16 | 0.78 | 5.2 |
+
+Replay is over half of this worker, so 800 us frees 4% of it. I had expected p99 to rise by one quantum. It rose by three or more, mostly through reads that arrive before their position
+and wait for further polls: those over 1 ms went from 3,900 to between 20,000 and 47,000. The goal is p99, so a longer turn was not built. Untried: 500 us only under pressure, and only while no read waits.
+
 ## The resulting schedule
 
 | Priority | Work | Longest turn |
