@@ -137,3 +137,8 @@ These are single runs at a load average of 60 to 96 on 24 cores, with files in m
 | 0.9 of stock beyond shared buffers | Not shown. That run had 0.13, with stock's reads served from memory. Of 460 samples of backends, 222 waited for WAL, 132 for a read and 1 for a write. |
 | `'latest'` never misses, and adds under 2 ms at p99 | 0 of 4,000 reads missed, against 55-85% under `'replica'`. On one node, p50 was 1.55 ms against 0.20, and p99 9.4 against 4.8. No quiet machine was measured. |
 | Replay at 400 MB/s | 181-201 MB/s. The library and the lookups that it calls take about 45% of the startup process, so PostgreSQL's own floor is about 1.8 times that rate. |
+
+## 47 read nodes
+
+One run on 12 reserved CPUs of a busy machine, with files in memory and 24 MB of WAL in 6 s. The kernel's TCP counters gave the bytes. The replicas sent the
+read nodes 46.8 MB, and no node forwarded over 13.3 MB, compressed. Lag p99 was 18 ms. The longest lag was 402 ms with one root paused, and 24 ms with one killed.

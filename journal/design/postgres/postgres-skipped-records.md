@@ -40,8 +40,14 @@ library took any such path for a file that outlasts the node. It showed only on 
 
 ## What stands in the way
 
-With pgbench's random pages, every record needs its own lookup (22%) and invalidation (16%), which miss the CPU's cache, and each sixth record
-is a commit. Prefetching both for a whole WAL page is untried. With bulk settlement the profile is flat: decoding and CRCs 30%, reading the WAL 9%.
+With bulk settlement the profile is flat: decoding and CRCs 30%, reading the WAL 9%.
+
+pgbench's WAL does not reach 400 MB/s, and PostgreSQL is not the limit. A node with 32 MB of buffers replayed 254, 174 and 139 MB/s of a backlog in its `pg_wal`,
+against 138, 61 and 39 before, while the machine's load doubled and queries loaded more pages. In the last run the library had 34% of the samples, its lookups and locks 23%, PostgreSQL 27% and the kernel 13%.
+Each sixth record is a commit, which ends a run, so almost every record needs its own lookup and invalidation.
+
+Untried: a shared filter of the pages that may be in buffers or in the cache, which a reader sets before it takes the read position. A record
+that misses the filter would need no lock, lookup or invalidation.
 
 ## Test
 
