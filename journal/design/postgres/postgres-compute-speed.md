@@ -142,3 +142,8 @@ These are single runs at a load average of 60 to 96 on 24 cores, with files in m
 
 One run on 12 reserved CPUs of a busy machine, with files in memory and 24 MB of WAL in 6 s. The kernel's TCP counters gave the bytes. The replicas sent the
 read nodes 46.8 MB, and no node forwarded over 13.3 MB, compressed. Lag p99 was 18 ms. The longest lag was 402 ms with one root paused, and 24 ms with one killed.
+
+## Figures that were not measured again
+
+On an 8-core VM, a start with 5,000 partitions (`compute_bench partitions`) took 555-704 ms after a clean shutdown against stock's 104-134, and 701-743 after a crash
+against 772-876. With 682 MB of multixact segments (`compute_bench multixacts`), a primary started in 0.39-0.48 s. `pg_restore` of 796 MB took 1.28 times stock's time.
