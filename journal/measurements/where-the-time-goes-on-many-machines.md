@@ -83,3 +83,73 @@ On the median server in the burst, 14% of the reads waited over 1 ms for the dis
 | 8:02: a page server's machine loses power for 5 s | No failed read and no pushback. It served again within 4 s of its start. |
 | 10:02: another is destroyed | No failed read and no pushback from that alone. Without an archive the log is kept until the rebuild ends, and reached 9 GB. |
 | 12:02: the log leader is killed for 5 s | Four reads failed. The same second began 21 s of pushback by a server whose disk took 35 ms. |
+
+## Run 2: the full rates, on a fiftieth of the data
+
+The same workload at `--scale 1 --data-scale 0.02`: 48 clients, 250,000 reads a second and an offered 350 MB/s for 20 minutes, with TLS and no archive. The database
+began at 60 GB, which is what the preload's time allowed, and the lag bound was 2.1 GB. It had 76 two-core page servers, 24 four-core clients and three 8-core
+log replicas: of 92, 34 and 7 machines, mostly those with the least steal in a 20 s trial. The build had the first fix below. One server was destroyed at 19:00 of the burst. One run.
+
+**All 424.9 million pages were right, and every copy had all 1,043 million records. The run does not hold:** the burst saved 98 MB/s, with 671 s of pushback.
+
+- **Our script spoiled the read latencies.** To avoid the second bug below, it stopped half of the clients in turn during the preload, and it never released one of them. That
+  machine was stopped for 10 s in every 20, and had 7.7 million of the 9.0 million failed reads. The table has the median second of the 8 in 20 when it had caught up.
+- The other 1.3 million, 0.3% of all reads, failed on eight client machines. The two with 88% of them had periods with about half of their time withheld.
+- `memory_limit` was raised to 600 MB for the new pages. A server used 524 MB, and its final data allowed only 415.
+
+| Phase | Took, s | Least possible, s | 50% / 90% / all finished, s | Read p50 / p99, ms |
+|---|--:|--:|---|---|
+| Preload | 467 | 245: 60 GB at 245 MB/s | Clients 453 / 463 / 463; servers all within 2 s | |
+| Floor, before and after | 40 | | | 2.5 / 17; 2.9 / 23 |
+| Normal | 180 | 180 | Servers trailed the log by 0 / 0 / 2 ms | 4.6 / failed |
+| Burst | 1,200 for 28% of the log; 4,270 for all, extrapolated | 1,710: 420 GB at 245 MB/s | By 3 / 14 / 79 ms | 4.7 / 117 |
+| Rebuild, in the burst | 28, after the timeout of 20 | 0.3: 35 MB for each server | 4 / 12 / 24 | 7.7 / 97 |
+| Draining the backlog | 16 | 1.3: 33,000 pages | 4 / 8 / 16 | 5.4 / 327 |
+| Reading back 220 GB | 41 | 18: 24 clients at 500 MB/s | Clients 20 / 30 / 41 | |
+
+So the preload took 1.9 times its limit, and the burst 2.5 times. The check took 197 s.
+
+| Phase | Role | Computing | System calls | Sending | Withheld | Idle | Disk |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Preload | Log replicas | 3 | 3 | 17 | 9 | 68 | 9 |
+| | Page servers | 2 | 2 | 6 | 8 | 83 | 3 |
+| Normal | Log replicas | 4 | 3 | 15 | 10 | 68 | 9 |
+| | Page servers | 7 | 8 | 29 | 15 | 42 | 20 |
+| | Clients | 8 | 7 | 29 | 15 | 40 | 0 |
+| Burst | Log replicas | 5 | 3 | 16 | 12 | 64 | 12 |
+| | Page servers | 8 | 8 | 30 | 14 | 40 | 24 |
+| | Clients | 8 | 7 | 29 | 14 | 41 | 0 |
+| Rebuild, to 90% | Page servers | 9 | 9 | 30 | 13 | 39 | 22 |
+| Draining, until each had finished | The median page server | 9 | 9 | 31 | 6 | 40 | 28 |
+
+On the median server in the burst, 5% of the reads waited over 1 ms for their position, 4% for the disk, 2% for the CPU, and none for replay.
+
+| The last ones | Why |
+|---|---|
+| Writers, in 56% of the burst | A slower machine. Two of the 76 servers caused 60% of the pushback. Their hosts withheld 43 and 49% of their time, against a median of 13. |
+| Writers, otherwise | The log's links. One follower was behind in 61% of the samples, and the other then sent the log to nearly all servers. |
+| Rebuild and draining | Slower machines: the last three of each had 50-63% of their time withheld. |
+
+## Pushing further
+
+One run each, without a wrong page or a lost record.
+
+| Case | Result |
+|---|---|
+| 64 unselected servers, 250,000 reads a second, log rates rising to 350 MB/s | The saved rate fell from 96 to 13 MB/s. [Fixed](../bugs/store/bug-read-guard-compounds-across-servers.md). Reads failed only on the four most starved of 16 client machines. |
+| 48 writers with 8 MiB in flight each | Half of the leader's link carried resent batches. [Fixed](../bugs/log/bug-refused-appends-fill-the-leaders-link.md). |
+| A leader that gets a quarter of its CPU time | 43 MB/s instead of 129. It now [hands over](../design/control/slow-nodes.md#a-leader-whose-host-withholds-its-cpu). |
+| 150 servers on 75 machines, through relays, at 30,000 reads a second | 169 MB/s of 350, as without relays. No read failed. |
+| The same at 40 MB/s, with one relay's link capped at 20 Mbit/s for 14 s | No read failed, but 2.8 s of pushback, and p99 rose from about 25 to 580 ms. Not traced. |
+| 75 servers at 80 MB/s and 30,000 reads a second: the usual mix, uniform writes, only scans, reads after writes | All saved, no failed read, p99 of 34, 48, 38 and 67 ms. |
+| The same, with half of the records and 30% of the reads on one page | All saved, with 6 s of pushback. **2,936 of 450,000 reads were refused**, and p99 was 938 ms. Its two copies must each take 300,000 records a second, and share 74 MB/s of replies. |
+
+## What stands in the way
+
+| Limit | Measurement | What would lift it |
+|---|---|---|
+| The slowest page server sets the write rate | In run 2, that worker was under half busy and its disk 35%, with reads of 1 ms. It is excluded only at 85% busy or 10 ms, and a worker cannot see the time that its host withholds. | Report the granted CPU share as the log replicas do, and compare copies by it. Any two servers share a shard, so only one could be excluded at a time: several need shards moved by speed. What limits such a worker's replay was not traced. |
+| Replication uses one TCP stream for each follower | One stream carried 174-176 MB/s where four carried 334-336. The best minutes of any run saved about 185. | Several streams, for about 245 MB/s. Not built: reordering touches the handling of large entries and slow links, and 350 would still be out of reach here. |
+| The leader moves three times the log | Its tunnel took about 0.18% of a core for each MB/s received, and 0.12% for each sent. A follower would need 103% at 350 MB/s. | Faster machines. A chain through the followers would only move the bytes to them. |
+| Read latency is the machines' | The floor's p99 was 17-35 ms. The tunnel took twice the CPU time of the servers, and the hosts withheld as much as the servers used. | Machines with their own cores. Run 1's question about 1.25 times the floor is open until then. |
+| A rebuild in a burst takes 70 times its limit | Run 1 had single copies for ten minutes, in which two disks stalled and reads failed. | Copy from and to fast servers at full speed, whatever the slowest can spare. |

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::LogHandle;
 
 /// A shorter shortage of CPU time is not worth a handover.
-const STEAL_INTERVAL: Duration = Duration::from_secs(15);
+const STEAL_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Tells the replica how much CPU time the hypervisor grants. It ends if `/proc/stat` is unreadable.
 async fn sample_steal(handle: LogHandle) {

@@ -6,6 +6,8 @@
   link from replication, which kept the backlog full. Five writers with full windows of 64 MiB are enough.
 - **Fix:** while the replication window is full, an append waits in its connection, which is not read meanwhile. Connections take turns, and TCP slows
   the writers. Above 256 MiB of waiting appends, one for each connection, the old refusal still applies.
+- **Result:** in three alternating pairs, the clients sent 2.0-2.1 times the saved bytes before, and 1.0-1.1 after. The rate was 116, 103 and 77 MB/s before,
+  and 107, 144 and 99 after, which these machines' noise does not resolve.
 - **Options not built:** a slower growth of the writer's window changes nothing, since a resend of one batch is refused too. A longer retry delay only
   bounds the waste. A larger backlog delays replies beyond the 3 s after which a writer reconnects and resends everything.
 - **Test:** `appends_that_wait_only_for_replication_are_never_refused`.

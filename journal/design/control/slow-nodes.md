@@ -54,8 +54,16 @@ for, over five minutes. While it led, the log ran at 43 MB/s and a follower was 
 | Steal as a share of all time | Rejected. A follower has less work, and so less steal. |
 | Steal as a share of the time that the machine asks for | Chosen. That machine had 74% as the leader and 73% as a follower. |
 
-The first window was 5 s. Among three equally noisy machines it moved the leader twice in 31 s, for no gain, so it is now 15 s.
-**The gain has not been measured:** when the rule was ready, the slow machines had recovered. The 15 s window has not fired on real machines.
+The first window was 5 s. Among equally noisy machines it moved the leader back and forth, and once to a machine with a slower link. So we replayed the rule
+on 93 minutes of samples from six log machines. A trigger counts as right if the other machine was still 1.5 times better in the next minute.
+
+| Window | Triggers | Right |
+|---|--:|--:|
+| 5 s | 586 | 62% |
+| 15 s | 165 | 65% |
+| **60 s** | 30 | 80% |
+
+**The gain has not been measured:** when the rule was ready, the slow machine had recovered. Only the 5 s window has moved a leader on real machines.
 
 ## Elections on slow disks
 
@@ -130,7 +138,7 @@ A leader hands over to a follower, and logs the cause, when:
 | `PageServerPartition` | Most page servers are silent, and one of them reaches a follower. |
 | `SlowLink` | Most of its links lose 2% of their packets, or take at least 20 ms and 8 times the round trip between the followers. It resigns if the handover takes over 0.45 s. |
 | `SlowDisk` | For 1 s, its disk trails the commits by 40 ms. |
-| `SlowCpu` | Over 15 s, its hypervisor grants under half the share of requested CPU time that a follower's does. The last ten minutes had fewer than four leader changes. |
+| `SlowCpu` | Over 60 s, its hypervisor grants under half the share of requested CPU time that a follower's does. The last ten minutes had fewer than four leader changes. |
 
 One client never moves the leader: after about 0.6 s its writers go through a follower, until the direct link works again.
 `status` names a follower with such a link or disk (`slow_follower`).
