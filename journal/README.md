@@ -153,6 +153,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A model's check of the changed tests, and of intermittent failures](reviews/changed-tests.md)
 - [Code review](reviews/code-review.md)
 - [A model review of the store's version 2 and the robustness fixes](reviews/second-model-review.md)
+- [A model's review of the store's format version 5](reviews/store-version-5.md)
 - [A model's test of PostgreSQL's metadata on real processes](reviews/postgres-metadata-test.md)
 - [A model's test of automatic failover](reviews/failover-test.md)
 - [What deletes, trims or overwrites](reviews/deletions.md)

@@ -304,3 +304,53 @@ impl ActivePage {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::location::ImageAddress;
+
+    #[test]
+    fn history_lists_shrink_as_they_expire_and_keep_the_retained_entries() {
+        const VERSION_COUNT: u32 = 200;
+        let get_position = |index: u32| Position(10 * u64::from(index));
+        let create_version = |index| Version {
+            position: get_position(index),
+            content: Content { address: ImageAddress::from_slot(index), checksum: index },
+        };
+        let create_run = |index| Run {
+            end: get_position(index),
+            location: index.into(),
+            checksum: index,
+            cost_nanos: 0,
+        };
+        // The last run has pending records, so it outlives every older version.
+        let run_indexes = |first_version: u32| first_version + 1..=VERSION_COUNT + 1;
+        let mut page = ActivePage {
+            latest: create_version(VERSION_COUNT),
+            older_versions: (0..VERSION_COUNT).map(create_version).collect(),
+            runs: run_indexes(0).map(create_run).collect(),
+            ..ActivePage::default()
+        };
+        let (mut retired, mut shrink_count) = (RetiredSpace::default(), 0);
+        for index in 0..=VERSION_COUNT {
+            let previous_bytes = page.get_heap_bytes();
+            page.expire_history(get_position(index) + 5, &mut retired);
+            shrink_count += u32::from(page.get_heap_bytes() < previous_bytes);
+
+            let versions = page.list_versions().map(|version| (version.position, version.content));
+            let expected_versions = (index..=VERSION_COUNT).map(create_version);
+            assert!(
+                versions.eq(expected_versions.map(|version| (version.position, version.content)))
+            );
+            assert!(page.runs.iter().copied().eq(run_indexes(index).map(create_run)));
+            assert!(retired.images.iter().copied().eq((0..index).map(ImageAddress::from_slot)));
+            assert_eq!(retired.run_offsets.len(), index as usize);
+            assert!(page.older_versions.capacity() <= (4 * page.older_versions.len()).max(1));
+            assert!(page.runs.capacity() <= 4 * page.runs.len());
+        }
+        assert_eq!(page.get_heap_bytes(), 0);
+        // A reallocation at every expiry would take quadratic time.
+        assert!(shrink_count <= 2 * VERSION_COUNT.ilog2(), "{shrink_count} reallocations");
+    }
+}

@@ -38,22 +38,27 @@ fn a_backlog_larger_than_memory_costs_a_read_two_runs_beside_its_image() {
 fn backlog_samples_count_the_pages_that_replay_must_start() {
     // With 30,000 records nearly every stripe is dense, and is due with its first record.
     for record_count in [2000, 30_000] {
-        // One median of 32 samples has a standard deviation of about a sixth.
-        let (mut page_count, mut expected_count) = (0, 0);
+        // The median of 32 samples has a standard deviation of about a sixth, so only its sum has a bound.
+        let (page_sum, estimate_sum) = (0..8)
+            .map(|seed| measure_backlog_median(seed, record_count, 32))
+            .fold((0, 0), |sums, counts| (sums.0 + counts.0, sums.1 + counts.1));
+        assert!(page_sum.abs_diff(estimate_sum) < page_sum / 6, "{page_sum} {estimate_sum}");
+        // Errors of opposite signs cancel in that sum.
         for seed in 0..8 {
-            let mut harness = create_loaded_harness(seed, 64 << 20, 8000);
-            run_round(&mut harness, 8000, record_count, u64::MAX);
-            let earlier_count = harness.store.get_counters().oldest_replays;
-            let (position, sampled_count) = harness.store.sample_backlog(32)[15];
-            harness.run_until_idle(position);
-            page_count += harness.store.get_counters().oldest_replays - earlier_count;
-            expected_count += sampled_count;
+            let (page_count, estimate) = measure_backlog_median(seed, record_count, 512);
+            assert!(page_count.abs_diff(estimate) < page_count / 6, "{page_count} {estimate}");
         }
-        assert!(
-            page_count.abs_diff(expected_count) < page_count / 6,
-            "{page_count} {expected_count}"
-        );
     }
+}
+
+/// Returns how many pages replay starts up to the median sample, and that sample's estimate.
+fn measure_backlog_median(seed: u64, record_count: usize, sample_count: usize) -> (u64, u64) {
+    let mut harness = create_loaded_harness(seed, 64 << 20, 8000);
+    run_round(&mut harness, 8000, record_count, u64::MAX);
+    let earlier_count = harness.store.get_counters().oldest_replays;
+    let (position, estimate) = harness.store.sample_backlog(sample_count)[sample_count / 2 - 1];
+    harness.run_until_idle(position);
+    (harness.store.get_counters().oldest_replays - earlier_count, estimate)
 }
 
 #[test]
