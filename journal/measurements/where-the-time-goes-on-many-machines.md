@@ -148,7 +148,7 @@ One run each, without a wrong page or a lost record.
 
 | Limit | Measurement | What would lift it |
 |---|---|---|
-| The slowest page server sets the write rate | In run 2, that worker was under half busy and its disk 35%, with reads of 1 ms. It is excluded only at 85% busy or 10 ms, and a worker cannot see the time that its host withholds. | Report the granted CPU share as the log replicas do, and compare copies by it. Any two servers share a shard, so only one could be excluded at a time: several need shards moved by speed. What limits such a worker's replay was not traced. |
+| The slowest page server sets the write rate | In run 2, that worker was under half busy and its disk 35%, with reads of 1 ms. It is excluded only at 85% busy or 10 ms, and a wake-up that its host delays counts as idle time. | Report the granted CPU share as the log replicas do, and compare copies by it. Any two servers share a shard, so only one could be excluded at a time: several need shards moved by speed. What limits such a worker's replay was not traced. |
 | Replication uses one TCP stream for each follower | One stream carried 174-176 MB/s where four carried 334-336. The best minutes of any run saved about 185. | Several streams, for about 245 MB/s. Not built: reordering touches the handling of large entries and slow links, and 350 would still be out of reach here. |
 | The leader moves three times the log | Its tunnel took about 0.18% of a core for each MB/s received, and 0.12% for each sent. A follower would need 103% at 350 MB/s. | Faster machines. A chain through the followers would only move the bytes to them. |
 | Read latency is the machines' | The floor's p99 was 17-35 ms. The tunnel took twice the CPU time of the servers, and the hosts withheld as much as the servers used. | Machines with their own cores. Run 1's question about 1.25 times the floor is open until then. |
