@@ -72,6 +72,14 @@ Thousands of pages a second in consecutive 2 s of an overload, with 192 clients,
 | 2,000 pages, 10 kB/s of log | 160, then 240 | 154, 126, 141 | 149, 145, 148 |
 
 The first workload gets slower by itself, as its chains grow. In the last one, no read failed at 140,000 in either build; at 160,000, 7.8% failed before and 0.2% after.
-The new build also had that hour's other commits. Not run: a real disk, and 3 or 10 times the peak, for which the generator needs 24 cores.
+The new build also had that hour's other commits. Not run: a real disk, and 10 times the peak, for which the generator needs 24 cores.
+
+More runs of that last workload, whose peak is about 150,000:
+
+| Offered | Runs | Result |
+|---|---|---|
+| 125,000, after 100,000 | Three pairs | No failure. p99 was 14.8, 11.5 and 13.8 ms before, and 14.3, 15.1 and 11.6 after. |
+| 125,000, straight after 40,000 | Two of the new build, at 6% and 0.6% steal | No failure, but refusals, and a p99 of 297 and 135 ms. |
+| 210,000 and 420,000 | The same two | It served 143,000 to 160,000. p99 was about 280 ms in the first second after each, and 1.3 to 3.7 ms in the second. |
 
 What remains is the cost of a page in a full batch, under 7 us, and about 8,000 refusals a second, by which the clients' windows find their limit.
