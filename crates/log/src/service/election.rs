@@ -297,7 +297,7 @@ impl Election {
         if *replaced_writer != self.tenure.fence.writer {
             return Ok(());
         }
-        let mut matches = self.nodes.iter().filter(|(_, node)| {
+        let mut matches = self.list_current_nodes().into_iter().filter(|(_, node)| {
             [&node.state.name, &node.state.address].contains(&name) && self.is_reachable(node)
         });
         let reason = match (matches.next(), matches.next()) {
@@ -322,13 +322,17 @@ impl Election {
         Err(ServiceError::invalid(format!("{name:.100} {reason}")))
     }
 
-    pub fn list_nodes(&self) -> NodeList {
+    /// Returns the nodes by name. A restarted node replaces the entry of its previous process.
+    fn list_current_nodes(&self) -> Vec<(&u64, &Node)> {
         let mut nodes = Vec::from_iter(self.nodes.iter());
         nodes.sort_by_key(|(_, node)| (&node.state.name, Reverse(node.report_time)));
-        // A restarted node replaces the entry of its previous process.
         nodes.dedup_by(|(_, older), (_, newer)| {
             older.state.name == newer.state.name && older.report_time <= newer.first_report_time
         });
+        nodes
+    }
+
+    pub fn list_nodes(&self) -> NodeList {
         let create_entry = |(&id, node): (&u64, &Node)| {
             let is_fenced = node.state.writer.is_some_and(|id| self.tenure.fence.has_ended(id));
             let role = match (self.is_reachable(node), is_fenced) {
@@ -339,7 +343,7 @@ impl Election {
             let state = NodeState { role, ..node.state.clone() };
             NodeEntry { state, lag_bytes: node.lag_bytes, is_successor: self.successor == Some(id) }
         };
-        let nodes = nodes.into_iter().map(create_entry).collect();
+        let nodes = self.list_current_nodes().into_iter().map(create_entry).collect();
         NodeList { nodes, is_complete: self.clock >= LISTING_DELAY }
     }
 

@@ -238,3 +238,19 @@ fn fence_is_refused_after_its_max_log_end() {
     let result = election.check_condition(condition, LOG_END + 1);
     assert!(matches!(result, Err(ServiceError::Fenced { .. })), "{result:?}");
 }
+
+#[test]
+fn switchover_chooses_the_new_process_of_a_restarted_node() {
+    let mut scenario = Scenario::start();
+    let report = scenario.reports.remove(&3).unwrap();
+    scenario.reports.insert(4, NodeReport { id: 4, ..report.clone() });
+    scenario.run_step();
+    let request = Switchover { name: "node-3".to_owned(), replaced_writer: WriterId(1) };
+    scenario.election.start_switchover(&request).unwrap();
+    assert_eq!(scenario.run_step(), [4]);
+
+    scenario.reports.insert(3, report);
+    scenario.run_step();
+    let error = scenario.election.start_switchover(&request).unwrap_err();
+    assert!(error.to_string().contains("several nodes"), "{error}");
+}
