@@ -27,12 +27,22 @@ impl Archive {
 
     /// Makes the epoch of `lineage` the owner. It fails if the owner is no epoch of `lineage`.
     pub async fn claim_ownership(&self, lineage: &Lineage) -> Result<(), ArchiveError> {
+        self.claim_verified_ownership(lineage, Position(0)).await
+    }
+
+    /// Like [`Self::claim_ownership`], for a log that is known to equal the archive up to `verified_end`.
+    pub async fn claim_verified_ownership(
+        &self,
+        lineage: &Lineage,
+        verified_end: Position,
+    ) -> Result<(), ArchiveError> {
         let archived_end = self.find_recovered_end(lineage).await?;
         self.change_owner(|owner| {
             let mut owner = owner.unwrap_or_default();
             if !lineage.includes_epoch(owner.get_epoch()) {
                 return Err(ArchiveError::OtherLog { owner_epoch: owner.get_epoch() });
             }
+            owner.infer_missing_owner(lineage, verified_end);
             owner.advance(lineage, archived_end);
             Ok(owner)
         })

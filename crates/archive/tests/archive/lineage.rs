@@ -112,7 +112,6 @@ async fn loss_of_the_newest_owner_hides_none_of_its_segments() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the claim hides segments of its own epoch")]
 async fn claim_keeps_the_segments_of_0_2_0_after_the_loss_of_their_owner() {
     let fixture = Fixture::create().await.unwrap();
     let (start, mut log) = (fixture.get_position(0), Lineage::default());
@@ -123,9 +122,11 @@ async fn claim_keeps_the_segments_of_0_2_0_after_the_loss_of_their_owner() {
     log.start_term(start + 10, NEW_ORIGIN);
     upload_batches(&fixture, start + 10, &[2], None).await.unwrap();
     assert_eq!(read_values(&fixture.archive, start).await.unwrap(), [1, 2]);
-    fixture.archive.claim_ownership(&log).await.unwrap();
-    let values = read_values(&fixture.archive, start).await.unwrap();
-    assert_eq!(values, [1, 2], "known issue: the claim hides segments of its own epoch");
+    let verified_end = fixture.archive.find_log_end().await.unwrap();
+    fixture.archive.claim_verified_ownership(&log, verified_end).await.unwrap();
+    assert_eq!(read_values(&fixture.archive, start).await.unwrap(), [1, 2]);
+    // A replica of 0.2.0 may still run.
+    assert!(!fixture.archive.read_lineage().await.unwrap().names_origins);
 }
 
 #[tokio::test]

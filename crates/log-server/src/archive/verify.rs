@@ -132,7 +132,7 @@ impl<'a> OwnedArchive<'a> {
     async fn claim_ownership(&mut self) -> Result<(), UploadError> {
         let lineage = get_lineage(self.handle);
         self.check_epoch()?;
-        self.archive.claim_ownership(&lineage).await?;
+        self.archive.claim_verified_ownership(&lineage, self.archived).await?;
         self.is_owner = true;
         Ok(())
     }

@@ -51,6 +51,18 @@ impl ArchiveLineage {
         self.recoveries.iter().any(|recovery| recovery.has_ended_epoch(epoch))
     }
 
+    /// Stands in for a missing owner of release 0.2.0, before [`Self::advance`]. An epoch uploads only
+    /// as the owner, so that of `verified_end`, up to which the archive equals `log`, has been one.
+    pub fn infer_missing_owner(&mut self, log: &Lineage, verified_end: Position) {
+        if !self.names_origins
+            && self.epoch != ANY_EPOCH
+            && log.find_epoch_end(self.epoch).is_some_and(|end| end < verified_end)
+            && let Some(origin) = log.find_origin(verified_end)
+        {
+            self.epoch = origin.epoch;
+        }
+    }
+
     /// Makes the epoch of `log` the owner. `log` must include the current owner's epoch, and must
     /// equal the archived log up to `archived_end`, unless its own epoch starts earlier.
     pub fn advance(&mut self, log: &Lineage, mut archived_end: Position) {
@@ -157,6 +169,17 @@ mod tests {
         archive.advance(&log, Position(200));
         assert_eq!(archive.includes_object(Position(900), None), Some(true));
         assert_eq!(archive.choose_origin(&log, Position(200)), None);
+    }
+
+    #[test]
+    fn owner_is_inferred_only_from_verified_log_of_a_later_epoch() {
+        let (_, log) = create_recovered_log();
+        for (verified_end, expected) in [(150, false), (151, true)] {
+            let mut archive: ArchiveLineage = serde_json::from_str(r#"{"epoch": 7}"#).unwrap();
+            archive.infer_missing_owner(&log, Position(verified_end));
+            archive.advance(&log, Position(200));
+            assert_eq!(archive.includes_object(Position(200), None), Some(expected));
+        }
     }
 
     #[test]
