@@ -11,3 +11,6 @@
 The command and both simulators now share that function.
 
 **Test.** `quorum::tests::forced_recovery_renews_the_proofs_that_its_quorum_needs`.
+
+**A second case.** In seed 3,844 the survivors still held the statement of an earlier `log recover`. It elected the new epoch's leader, which then declared the forced disks lost.
+Joining a forced recovery now ends that statement (`forced_recovery_ends_the_statement_of_log_recover`).

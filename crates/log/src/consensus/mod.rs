@@ -251,6 +251,8 @@ impl Consensus {
         let history_id = self.allows_history_id().then_some(0);
         let term = advance_term(self.vote.term.max(highest_term), TERMS_PER_EPOCH, history_id);
         self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
+        // A leader on the earlier statement would declare the forced disks lost.
+        self.attestation = AttestDisks::default();
         self.become_leaderless();
     }
 

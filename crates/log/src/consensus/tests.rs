@@ -280,8 +280,8 @@ fn stall_during_a_long_transfer_causes_no_election() {
     assert!(cluster.measure_millis_to_commit() < 1500);
 }
 
-/// Starts the replicas from the same older disks of epoch 7, and returns their leader's origin.
-fn continue_older_disks(version: ProtocolVersion, seed: u64) -> Origin {
+/// Starts the replicas from the same unproven disks of epoch 7.
+fn start_unproven_disks(version: ProtocolVersion, seed: u64) -> Cluster {
     let create_log = || {
         let mut state = LogState::new(Position(0));
         state.apply_control(ControlCommand::StartTerm(Position(0), Origin { epoch: 7, term: 1 }));
@@ -291,7 +291,31 @@ fn continue_older_disks(version: ProtocolVersion, seed: u64) -> Origin {
         let commit = LogPoint { term: 1, index: 1, position: Position(0) };
         RecoveredLog { vote, state, commit, entries: Vec::new(), damage: None, segment_start: None }
     };
-    let mut cluster = Cluster::start_from(create_log, seed, 2, 10);
+    Cluster::start_from(create_log, seed, 2, 10)
+}
+
+#[test]
+fn forced_recovery_ends_the_statement_of_log_recover() {
+    for joins_recovery in [false, true] {
+        let mut cluster = start_unproven_disks(ProtocolVersion::V0_3, 0);
+        cluster.nodes[2].is_paused = true;
+        let survivors = (0..).map(ReplicaId).zip(&cluster.nodes[..2]);
+        let incarnations = survivors.map(|(id, node)| (id, node.replica.get_incarnation()));
+        let attestation = AttestDisks { incarnations: incarnations.collect() };
+        for Node { replica, .. } in &mut cluster.nodes[..2] {
+            replica.attest_disks(attestation.clone()).unwrap();
+            if joins_recovery {
+                replica.join_recovery(1).unwrap();
+            }
+        }
+        cluster.run_for(1500);
+        assert_eq!(cluster.nodes.iter().any(|node| node.replica.is_leader()), !joins_recovery);
+    }
+}
+
+/// Returns the origin of the leader that [`start_unproven_disks`] elects.
+fn continue_older_disks(version: ProtocolVersion, seed: u64) -> Origin {
+    let mut cluster = start_unproven_disks(version, seed);
     cluster.run_for(1500);
     let lineage = cluster.nodes[cluster.find_leader()].replica.compute_end_lineage();
     lineage.get_newest_origin().expect("the leader has begun its term")
