@@ -293,7 +293,11 @@ impl LeaderService {
                 Ok(Response::Done)
             }
             Request::RenewWriter(request) => {
-                self.election.record_renewal(request.writer);
+                // An elected primary serves no client while its reports fail, although a follower
+                // may forward its renewals.
+                if !sessions::is_elected_writer(&self.proposer.state, request.writer) {
+                    self.election.record_renewal(request.writer);
+                }
                 if !self.sessions.record_activity(request.writer, &mut self.proposer) {
                     return Some(Ok(Response::Done));
                 }

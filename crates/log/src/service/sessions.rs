@@ -120,9 +120,10 @@ impl SessionTracker {
                 return Ok(writer);
             }
         }
-        if let Some(condition) = holder.fence_condition.take() {
+        if let Some(condition) = holder.fence_condition {
             election.check_condition(condition, proposer.get_log_end())?;
         }
+        holder.fence_condition.take_if(|condition| condition.nominee.is_none());
         if !is_exclusive {
             self.close_expired_exclusive_writer(proposer)?;
         }
@@ -219,6 +220,12 @@ impl LogState {
     pub fn has_exclusive_writer(&self) -> bool {
         self.find_open_exclusive_writer().is_some()
     }
+}
+
+/// Returns whether an election has opened the session `writer`.
+pub(super) fn is_elected_writer(state: &LogState, writer: WriterId) -> bool {
+    let holder = state.get_annotations().writers.get(&writer);
+    holder.is_some_and(|holder| holder.fence_condition.is_some())
 }
 
 /// Returns whether `writer` is an exclusive session that never expires.

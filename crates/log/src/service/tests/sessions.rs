@@ -1,7 +1,8 @@
 //! Sessions across leaders and delayed requests.
 
 use surgepage_protocol::control::failover::{
-    Candidacy, Directive, FenceCondition, NodeReport, NodeRole, NodeState, REPORT_INTERVAL,
+    Candidacy, Directive, FenceCondition, NodeReply, NodeReport, NodeRole, NodeState,
+    REPORT_INTERVAL,
 };
 use surgepage_protocol::control::holders::RenewWriter;
 
@@ -105,4 +106,38 @@ fn abandoned_request_that_arrives_late_fences_no_later_session() {
     // A repeated request gets its session, although its own fence has changed the condition.
     assert_eq!(create_append(send_request(&mut replica, later_request)).writer, append.writer);
     send_request(&mut replica, Request::Append(append)).unwrap();
+}
+
+#[test]
+fn renewals_keep_a_stream_but_not_an_elected_primary_that_sends_no_reports() {
+    let candidacy = Candidacy { priority: 1, ..Candidacy::default() };
+    let state =
+        NodeState { role: NodeRole::ReadNode, candidacy: Some(candidacy), ..NodeState::default() };
+    // Returns the nomination of the node `id` within 5 s, in which `writer` keeps renewing.
+    let wait_for_nomination = |replica: &mut Replica, id, writer: Option<_>| {
+        (10..60).find_map(|step| {
+            run_timers(replica, REPORT_INTERVAL * step..REPORT_INTERVAL * (step + 1));
+            if let Some(writer) = writer {
+                send_request(replica, Request::RenewWriter(RenewWriter { writer })).unwrap();
+            }
+            let report = Box::new(NodeReport { id, state: state.clone(), resignation: None });
+            match send_request(replica, crate::FailoverRequest::Report(report).into()) {
+                Ok(Response::NodeReply(NodeReply {
+                    directive: Directive::TakeOver(condition),
+                    ..
+                })) => Some(condition),
+                _ => None,
+            }
+        })
+    };
+    for is_elected in [false, true] {
+        let mut replica = restart_leader(&start_leader().0, |_| {});
+        let fence_condition = wait_for_nomination(&mut replica, 1, None).filter(|_| is_elected);
+        let holder = Holder { fence_condition, ..Holder::default() };
+        let request = WithHolder { request: OpenWriter { is_exclusive: true }, holder };
+        let writer = create_append(send_request(&mut replica, Request::OpenWriter(request))).writer;
+        let nomination =
+            wait_for_nomination(&mut restart_leader(&replica, |_| {}), 2, Some(writer));
+        assert_eq!(nomination.is_some(), is_elected);
+    }
 }
