@@ -156,6 +156,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A model's review of the store's format version 5](reviews/store-version-5.md)
 - [A model's test of PostgreSQL's metadata on real processes](reviews/postgres-metadata-test.md)
 - [A model's test of automatic failover](reviews/failover-test.md)
+- [The checks of 0.3.0's safety fixes](reviews/safety-checks.md)
 - [What deletes, trims or overwrites](reviews/deletions.md)
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)

@@ -248,6 +248,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`CREATE DATABASE` corrupted a GIN index of over 46 MiB](postgres/bug-create-database-corrupts-gin-page.md)
 - [`end-stream` deleted the state of a node that then opened](postgres/bug-end-stream-deletes-stalled-state.md)
 - [A start that failed after its takeover hid the configuration of a later `end-stream`](postgres/bug-failed-takeover-keeps-stale-configuration.md)
+- [A primary that reached only a follower was never replaced](postgres/bug-forwarded-renewals-keep-cut-off-primary.md)
 - [An idle replication slot kept every page snapshot](postgres/bug-idle-slot-keeps-page-snapshots.md)
 - [An import without a manifest accepted emptied files, and a compute node's directory](postgres/bug-import-accepts-emptied-file.md)
 - [An import did not check a backup whose WAL changes a relation map](postgres/bug-import-skips-check-after-map-change.md)

@@ -8,7 +8,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Bug | Cause | What a fix needs |
 |---|---|---|
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
-| A missing owner of 0.2.0 | The first claim takes an old recovery for a new one, and hides the later segments without an origin. | Evidence that the epoch has uploaded before, such as log that it has trimmed. |
+| A late segment refuses a new epoch | The replicas cannot tell it from the upload of old replicas that still acknowledge appends, whose records the refusal keeps. | That `force-recover` changes the owner itself, directly after its check. |
 | The other known issues with a test | Their rows give it. | No fix was attempted. |
 | History that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A truncation behind its writer's batches | No reserve holds a writer's whole window (../bugs/log/bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |

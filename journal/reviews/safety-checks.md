@@ -4,13 +4,13 @@ A model ran these on one 32-core machine that other work kept at a load average 
 
 ## The simulator
 
-At d07e2321, with 10,000 seeds each:
+At d07e2321:
 
 | Simulation | Result |
 |---|---|
-| `--moves` | No violation in 12,745 forced recoveries, 12,805 moves, 3,923 copies and 3,954 lost archives |
-| `--failover` | No violation in 53,811 takeovers |
-| The whole cluster | CLUSTER_RESULT |
+| `--moves`, 10,000 seeds | No violation in 12,745 forced recoveries, 12,805 moves, 3,923 copies and 3,954 lost archives |
+| `--failover`, 10,000 seeds | No violation in 53,811 takeovers |
+| The whole cluster | Seeds 1,967 and 3,844 found [a forced recovery without progress](../bugs/log/bug-forced-recovery-counts-superseded-proofs.md), and pass with its fix. Seeds 0 to 1,749 passed. The machine did not allow all 10,000, which need about 2.5 hours of CPU time in a test build. |
 
 ## The reproductions of earlier bugs
 
@@ -53,13 +53,15 @@ Routing rules for each node's account made the partitions.
 | SIGTERM | 74 | 1.83, 3.68 |
 | Switchover | 49 | 0.60, 2.43 |
 
-MORE_FAILOVERS
+A second run with more switchovers had 99 further failovers and no violation. One other round [had no failover](../bugs/postgres/bug-forwarded-renewals-keep-cut-off-primary.md).
+The partition from the page servers also cut the node off from one log replica.
 
 - Seven further switchovers were refused, because a node that had restarted within 3 s counted as two of that name. That is fixed.
 - If only the postmaster is stopped, its sessions keep committing, which counts as a sign of life. It was replaced after 31 s, four times of four.
 - With the default timeout, a partition from the page servers took 4.7 s at the median of three, and 6.3 s at most. b4d03ad8 had not failed over after 120 s. Pauses of all page servers for 3, 5 and 10 s caused no failover.
 
-**A saturated primary.** STEADY_RESULT
+**A saturated primary.** In 30 minutes with 48 pgbench clients, 192 kills of the log's leader and a write cap that alternated between 20 and 300 kB/s, there was no failover and no violation in 37,046 checked commits.
+The run did not record the pushback. A first attempt ended when `dev up` did not return, probably because it ran before the killed replica had exited.
 
 **Ten minutes of a silent archive.** 382 rounds of DDL, `ALTER SYSTEM` and two checkpoints took 1.06 s at the median and 1.38 s at most, and a slot decoded 23,913 commits meanwhile.
 
@@ -72,7 +74,7 @@ The model had written neither feature.
 | `--at` and `--before-xid` against stock recovery, with subtransactions, prepared and aborted transactions, DDL and 20 MB records | All 30 targets had the same rows, through `start`, `restore` and `branch create`, from a compute primary and a stream, and 8 of them from a dead source. |
 | `postgres commits` | It listed every committed one of 6,342 transactions, and no aborted one. |
 | Restores from a live source with `retention = "2s"`, a read-only one, one of 0.2.0 and an incomplete one, with kills of the command and of nodes | No append was acknowledged without a pin or a whole copy, and no page was wrong. |
-| `branch delete` of a started restore's pin, on a machine without that restore's directory archive | **It succeeded.** After acknowledged writes, the source expired the position and the copy did not complete, in two runs of two. It was reported to the author. |
+| `branch delete` of a started restore's pin, on a machine without that restore's directory archive | **It succeeded.** After acknowledged writes, the source expired the position and the copy did not complete, in two runs of two. The command now refuses that. |
 
 ## Reviews
 

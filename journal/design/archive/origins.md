@@ -89,6 +89,9 @@ Both were built later, with some changes: see [the index](page-index.md). They n
 | Delete hidden segments at once | Saves almost no space, and turns any mistake in the filter into a loss. |
 | The time in the header | Seven more serial requests for `archive position`, and a replica could not compute the header that it expects. |
 
+**A missing owner of 0.2.0.** The first claim took a recovery of 0.2.0 for a new one, and hid the later segments. A replica compares the archive before its claim, and an epoch uploads only as
+the owner. So verified log of a later epoch now stands in for the missing object (`claim_keeps_the_segments_of_0_2_0_after_the_loss_of_their_owner`).
+
 ## What remains
 
 - A forced recovery under 0.2.0 left no record that the filter can use. A start still deletes manifests past the log's end, and 0.2.0's next primary deleted the others.
