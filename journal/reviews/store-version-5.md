@@ -33,14 +33,40 @@ The old test was wrong. Before 184c60ff, with 30,000 records, the error of one m
 The replacement halves the tolerance for bias, but errors of opposite signs cancel in its sum. So the test now also bounds each seed's error to a sixth, with 512 samples.
 That error was within 8% over the same 24 seeds.
 
-## Open lead: memory after a wipe
+## Memory after a wipe
 
-In the runs with eager replay and compression, a page server exceeded its memory limit of 151 MB late in the run, after the wipe. The cause is unknown.
-A build from before these commits exceeds it too. The limit was not exceeded in the one run with the default policy and no compression.
+In the runs with eager replay and compression, a page server exceeded its memory limit of 151 MB late in the run, after the wipe.
+It is no regression, but the [known issue](../../docs/known-issues.md) of archive reads that sort unindexed log.
 
-| Build | Peak memory, MB |
-|---|---|
-| b4d03ad8, release | 145, 137 |
-| A later commit with store version 4, debug | 202 |
-| With 184c60ff and 1118c48e, release | 166, 140 |
-| With 7d5e1ef2 too, debug | 233, 187 |
+| Build | Peak memory in the review, MB | In a second series |
+|---|---|---|
+| b4d03ad8, release | 145, 137 | 193, 234 |
+| A later commit with store version 4, debug | 202 | |
+| Store version 5, release | 166, 140 | |
+| Store version 5, debug | 233, 187 | |
+| A later build than b4d03ad8, release | | 141, 181 |
+| A later build than b4d03ad8, debug | | 152 |
+
+The second series has the same rate, duration and page count, and 1,000 reads a second. It wipes server 0 at 55 s and kills server 1 at 75 s, after five earlier kills.
+It sampled `/proc/PID/status` each second, and in some runs the mappings and the threads' CPU time. The machine's load average was 40 to 120.
+
+| Control, with a later build, one run each | Peak, MB |
+|---|--:|
+| No faults | 135 |
+| No kill after the wipe | 132 |
+| `--no-archive` | 119 |
+| Default policy without compression, where the wiped server recovers in 9 s instead of 24 to 30 s | 135 |
+
+**Cause.** The excess appeared only when the peer was killed while the wiped server was still loading, so that some shards had no ready copy. Reads then go to the archive.
+The thread `archive-reads` sorts the log that the index lacks, three parts at a time, outside its cache of about 26 MB. At a peak of 178 MB,
+the process had 15 separate mappings of 3 or 6 MB, which came and went each second. The page cache was empty, so the governor had nothing to evict.
+The indexer then logged that it had no room for its 67 MB, which leaves more log unindexed. The thread still worked 25 s after the restart.
+
+**Wrong guesses.** The debug executable adds only about 5 MB (`RssFile` of 28 against 23 MB), and `RssAnon` reached 170 MB in b4d03ad8.
+That build precedes the new loading from the archive, hedged requests and versions from a peer. Its two low peaks in the review do not repeat.
+
+**Test.** `test_old_reads_of_unindexed_log_stay_within_memory_limit` reads 32 pages behind 39 MB of 26-byte records, under a limit of 55 MB.
+In 12 runs of three builds, b4d03ad8 among them, the peak rose from 35-38 MB to 91-133 MB. One page alone stayed within a limit of 84 MB.
+
+**Not fixed.** `MAX_SORTS_IN_FLIGHT` counts sorts, not bytes, and a reader keeps its sorted part after the permit ends. An untried remedy is a budget in bytes
+that a part holds until it is dropped. A segment of small records sorts to more than a small server's whole cache, so such a server must also filter by key while it reads.

@@ -1,6 +1,7 @@
 """Open bugs in the time and memory that page servers use."""
 
 from concurrent.futures import ThreadPoolExecutor, wait
+from typing import Any
 
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster
@@ -9,10 +10,14 @@ from surgepage import Batch, PendingAppend, Writer
 from surgepage.errors import UnavailableError
 
 
+def set_lowest_memory_limit(cluster: Cluster) -> None:
+    cluster.config_path.write_text(cluster.config_path.read_text().replace("512 MiB", "52 MiB", 1))
+
+
 def create_cluster_with_small_server(**settings: int) -> Cluster:
     """Give page server 0 the lowest memory_limit, and a history that frees nothing."""
     cluster = Cluster(history="1h", policy="idle", **settings)
-    cluster.config_path.write_text(cluster.config_path.read_text().replace("512 MiB", "52 MiB", 1))
+    set_lowest_memory_limit(cluster)
     return cluster
 
 
@@ -95,3 +100,32 @@ def test_truncation_passes_memory_pushback_behind_a_full_window() -> None:
         # It fences both writers, which ends the task.
         cluster.client.open_writer(exclusive=True)
         check_promise(has_outcome, "the truncation has no outcome after 5 s")
+
+
+def get_peak_memory_bytes(cluster: Cluster) -> int:
+    status: Any = cluster.client.get_status()["page_servers"][0].get("status")
+    return int(status["process"]["peak_memory_bytes"])
+
+
+@known_issue
+def test_old_reads_of_unindexed_log_stay_within_memory_limit() -> None:
+    cluster = Cluster(server_count=1, copies=1, history="1s", policy="eager")
+    # This limit leaves no room to index the archive.
+    set_lowest_memory_limit(cluster)
+    limit_bytes = 52 << 20
+    with cluster:
+        batch = Batch()
+        for record_index in range(10_000):
+            batch.write((0, record_index % 100), 0, b"x")
+        with cluster.client.open_writer() as writer:
+            old_position = max(writer.append(batch).end for _ in range(150))
+        end = cluster.append_batch(Batch().write((0, 0), 0, b"y"))
+        cluster.wait_until_archived(end)
+        cluster.wait_for_workers(
+            f"has dropped {old_position}", lambda worker: worker["oldest_readable"] > old_position
+        )
+        assert get_peak_memory_bytes(cluster) <= limit_bytes
+        pages = cluster.client.get_pages([(0, block) for block in range(32)], old_position)
+        assert all(page and page.startswith(b"x") for page in pages)
+        peak_bytes = get_peak_memory_bytes(cluster)
+        check_promise(peak_bytes <= limit_bytes, f"the peak is {peak_bytes} of {limit_bytes} bytes")
