@@ -65,6 +65,7 @@ These describe delays, refusals or false warnings, and none a lost record or a w
 
 ### Page servers
 
+- Seen: at d07e2321, the simulator's seed 2,605 refuses a read as not yet received while one server is down, beside a healthy copy. It repeats, and was not traced.
 - Seen: on a host with ten runnable threads for each core, one of three equal servers left the in-sync set for a few seconds as a slow CPU.
 
 ### Archive

@@ -10,7 +10,7 @@ At d07e2321:
 |---|---|
 | `--moves`, 10,000 seeds | No violation in 12,745 forced recoveries, 12,805 moves, 3,923 copies and 3,954 lost archives |
 | `--failover`, 10,000 seeds | No violation in 53,811 takeovers |
-| The whole cluster | Seeds 1,967 and 3,844 found [a forced recovery without progress](../bugs/log/bug-forced-recovery-counts-superseded-proofs.md), and pass with its fix. Seeds 0 to 1,749 passed. The machine did not allow all 10,000, which need about 2.5 hours of CPU time in a test build. |
+| The whole cluster | Seeds 1,967 and 3,844 found [a forced recovery without progress](../bugs/log/bug-forced-recovery-counts-superseded-proofs.md), and pass with its fix. 4,450 seeds passed, 2,700 of them with that fix. Seed 2,605 [fails a read](open-bugs-and-leads.md#page-servers). The machine did not allow all 10,000, which need about 2.5 hours of CPU time in a test build. |
 
 ## The reproductions of earlier bugs
 
