@@ -46,6 +46,7 @@ It is no regression, but the [known issue](../../docs/known-issues.md) of archiv
 | Store version 5, debug | 233, 187 | |
 | A later build than b4d03ad8, release | | 141, 181 |
 | A later build than b4d03ad8, debug | | 152 |
+| The latest build, release | | 135 |
 
 The second series has the same rate, duration and page count, and 1,000 reads a second. It wipes server 0 at 55 s and kills server 1 at 75 s, after five earlier kills.
 It sampled `/proc/PID/status` each second, and in some runs the mappings and the threads' CPU time. The machine's load average was 40 to 120.
@@ -66,7 +67,7 @@ The indexer then logged that it had no room for its 67 MB, which leaves more log
 That build precedes the new loading from the archive, hedged requests and versions from a peer. Its two low peaks in the review do not repeat.
 
 **Test.** `test_old_reads_of_unindexed_log_stay_within_memory_limit` reads 32 pages behind 39 MB of 26-byte records, under a limit of 55 MB.
-In 12 runs of three builds, b4d03ad8 among them, the peak rose from 35-38 MB to 91-133 MB. One page alone stayed within a limit of 84 MB.
+In 15 runs of four builds, b4d03ad8 and the latest among them, the peak was 91-133 MB, against about 37 MB before the reads. One page alone stayed within a limit of 84 MB.
 
 **Not fixed.** `MAX_SORTS_IN_FLIGHT` counts sorts, not bytes, and a reader keeps its sorted part after the permit ends. An untried remedy is a budget in bytes
 that a part holds until it is dropped. A segment of small records sorts to more than a small server's whole cache, so such a server must also filter by key while it reads.
