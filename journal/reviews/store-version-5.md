@@ -46,7 +46,7 @@ It is no regression, but the [known issue](../../docs/known-issues.md) of archiv
 | Store version 5, debug | 233, 187 | |
 | A later build than b4d03ad8, release | | 141, 181 |
 | A later build than b4d03ad8, debug | | 152 |
-| The latest build, release | | 135 |
+| The latest build, release | | 135; the wiped server recovered in 4 s, before the kill |
 
 The second series has the same rate, duration and page count, and 1,000 reads a second. It wipes server 0 at 55 s and kills server 1 at 75 s, after five earlier kills.
 It sampled `/proc/PID/status` each second, and in some runs the mappings and the threads' CPU time. The machine's load average was 40 to 120.
