@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 
+import pytest
 from expected_failure import check_promise, known_issue
 from local_cluster import Cluster
 
@@ -86,16 +87,22 @@ def test_truncation_passes_memory_pushback_behind_2_mib_of_its_writer() -> None:
         check_promise(is_saved(truncation), "the truncation has no outcome after 5 s")
 
 
-def test_truncation_passes_memory_pushback_behind_a_full_window() -> None:
+# The truncation reserve covers 6,000 page records once, but not twice.
+@pytest.mark.parametrize("page_record_count", [0, 6000])
+def test_truncation_passes_memory_pushback_behind_a_full_window(page_record_count: int) -> None:
+    # With an archive, the server drops its history, which admits the small batches.
     with (
-        create_cluster_with_small_server(server_count=1, copies=1) as cluster,
+        create_cluster_with_small_server(server_count=1, copies=1, no_archive=True) as cluster,
         ThreadPoolExecutor() as pool,
     ):
         _stopped_writer = open_stopped_writer(cluster)
         writer = cluster.create_client(timeout_seconds=10).open_writer()
         for _ in range(64):
             writer.submit(Batch().write((1, 0), 0, b"y"))
-        task = pool.submit(writer.append, Batch().truncate(0, 0))
+        batch = Batch()
+        for _ in range(page_record_count):
+            batch.write((1, 0), 0, b"z")
+        task = pool.submit(writer.append, batch.truncate(0, 0))
         has_outcome = bool(wait([task], timeout=5).done)
         # It fences both writers, which ends the task.
         cluster.client.open_writer(exclusive=True)

@@ -116,7 +116,11 @@ impl AppendAdmission {
             self.shares.record_throttling(now, bytes_per_second);
         }
         while let Some((_, append)) = self.announced_batches.pop_first() {
-            self.admit_truncation(consensus, &append, proposer);
+            if self.count_exempt_page_records(&append, proposer).is_some() {
+                // The batch is charged to the reserves when its writer submits it.
+                let append = Append { batch: Default::default(), ..append };
+                self.admit_from_reserve(consensus, &append, 0, proposer);
+            }
             proposer.seal_full_entry(consensus);
         }
         while !(self.backlog.is_empty()
@@ -311,6 +315,12 @@ impl AppendAdmission {
         append: &Append,
         proposer: &mut Proposer,
     ) -> bool {
+        self.count_exempt_page_records(append, proposer)
+            .is_some_and(|count| self.admit_from_reserve(consensus, append, count, proposer))
+    }
+
+    /// Returns the page record count of `append`, or `None` if it may not use the reserves.
+    fn count_exempt_page_records(&self, append: &Append, proposer: &Proposer) -> Option<u64> {
         let (log_end, byte_count) = (proposer.get_log_end(), append.batch.len() as u64);
         // PostgreSQL sends nothing before its last flush is saved, so any may lead to a truncation.
         let may_precede_truncation = is_persistent_writer(&proposer.state, append.writer)
@@ -318,14 +328,24 @@ impl AppendAdmission {
         let max_bytes =
             if may_precede_truncation { MAX_EXEMPT_PREFIX_BYTES } else { TRUNCATION_RESERVE_BYTES };
         if byte_count > max_bytes || !self.limiter.has_space_shortage(log_end) {
-            return false;
+            return None;
         }
         let (start, mut contents) = (get_split_start(append, log_end), BatchContents::default());
         let result = split_within_limit(&*self.format, start, &append.batch, &mut contents);
         let BatchContents { has_truncations, page_record_count } = contents;
-        if result.is_err() || !(has_truncations || may_precede_truncation) {
-            return false;
-        }
+        (result.is_ok() && (has_truncations || may_precede_truncation)).then_some(page_record_count)
+    }
+
+    /// Charges `append` and its writer's delayed appends to the reserves, and decides the latter.
+    /// Returns whether they fit.
+    fn admit_from_reserve(
+        &mut self,
+        consensus: &Consensus,
+        append: &Append,
+        page_record_count: u64,
+        proposer: &mut Proposer,
+    ) -> bool {
+        let (log_end, byte_count) = (proposer.get_log_end(), append.batch.len() as u64);
         let Some(charge_bytes) = self.check_index_budget(append, log_end) else { return false };
         let Some(earlier_appends) = self.limiter.try_admit_truncation(
             consensus.get_time(),
