@@ -162,6 +162,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)
 - [A model's test of transactions and caches on real processes](reviews/transactions-test.md)
 - [A model's test of hedged S3 requests, `log recover`, subscriptions and containers](reviews/archive-access-and-recovery-test.md)
+- [A model's test of announced truncations, full page servers, slow CPUs and read turns](reviews/pushback-test.md)
 - [Open bugs and leads](reviews/open-bugs-and-leads.md)
 - [Suspicions about PostgreSQL that lost no data](reviews/postgres-promotion-leads.md)
 - [Intermittent failures of the PostgreSQL tests](reviews/postgres-test-races.md)
