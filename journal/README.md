@@ -139,7 +139,9 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Why the published figures moved](measurements/benchmark-variation.md)
 - [Testing the fixes after commit 5d2b380, and their cost](measurements/correctness-fixes.md)
 - [The independent check of the promises](measurements/fault-runs.md)
-- [The full-rate run on Zen 5](measurements/full-rate-runs.md)
+- [The full-rate runs](measurements/full-rate-runs.md)
+- [Where the time goes on one machine](measurements/where-the-time-goes.md)
+- [Runs of releases 0.1.0 and 0.1.1](measurements/earlier-releases.md)
 - [Other workloads against 2a70dea](measurements/other-workloads.md)
 - [Comparing the replay policies](measurements/policy-comparison.md)
 - [The standard runs on the new store, and the saturation guard](measurements/rated-load.md)

@@ -155,3 +155,16 @@ Runs with a burst of 15 s and 40 or 50% of the pages, on 16 Zen 3 cores. None ho
 | 0.65 | Those two builds | 5.5, 1.5%, void | All | 13, 6.2 | |
 | 0.5 | More pressure; and replay that yields | 2.3%, void; 0.34% | All | 4.2; 2.2 | 9 and 4 slow seconds of 19 |
 | 0.36, on 8 cores | The same two | 0.25; 0.18% | All | 2.4; 1.4 | 2 and 1 slow seconds |
+
+630119e3 on eight cores of another Zen 3 VM, at full length, in order. No read failed.
+
+| Scale | Steal | Holds | Saved | Pushback, s | Read p99, ms | Commit p99, ms | Slow seconds | Busy cores |
+|--:|---|---|---|--:|--:|--:|--:|--:|
+| 0.45 | 0.42% | No | All | 7.5 | 2.1 | 220 | 3 | 7.8 |
+| 0.5 | 2.9%, void | No | 81% | 58 | 5.3 | Dropped | 28 | 7.9 |
+| 0.45 | 0.09% | Yes | All | 0 | 1.2 | 2.9 | 0 | 7.6 |
+| 0.5 | 0.13% | No | All | 45 | 2.1 | 901 | 3 | 8.0 |
+| 0.45 | 0.20% | No | All | 0 | 1.5 | 3.2 | 1 | 7.7 |
+| 0.5 | 0.08% | No | All | 6.8 | 1.9 | 248 | 4 | 7.9 |
+
+The first two had a p99 of 15 ms in second 0, with punctual load threads. That and the single slow seconds without a host stall are not traced.

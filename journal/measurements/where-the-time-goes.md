@@ -58,7 +58,7 @@ So below saturation the tail is the log's: the three replicas used 3.8 of their 
 
 ## With the cheaper store and that pressure
 
-No quiet machine could run the full size, so this is `--scale 0.45` on eight Zen 3 cores, with 0.05% steal. **It holds.** Shares are from the workers' own timers.
+No quiet machine could run the full size, so this is `--scale 0.45` on eight Zen 3 cores, with 0.05% steal. **It holds**, as did one of three later runs. Shares are from the workers' own timers.
 
 | | Normal | Burst | After |
 |---|---|---|---|

@@ -60,6 +60,6 @@ Each table now starts one thread when it is loaded. The thread sleeps on a chann
 | Second 0, on Zen 3 with under 0.5% steal | Read p99, ms | Longest delay of a load thread, ms |
 |---|---|---|
 | Before, the five runs with the probe | 0.6, 1.1, 8.6, 10.7, 12.4 | 9 to 20 |
-| After, two runs | 0.4, 0.4 | 1 |
+| After, seven runs | 0.4 to 0.7 in six; 15 in a VM's first run, inside the servers and not traced | 1 to 2 |
 
 Wrong guesses: the host's wake-up of idle CPUs, page faults, and cold caches. A profile on three threads showed nothing, since the wait uses no CPU.
