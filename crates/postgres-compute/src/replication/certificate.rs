@@ -10,20 +10,16 @@ use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
 };
-use tokio_rustls::rustls::client::verify_server_cert_signed_by_trust_anchor;
 use tokio_rustls::rustls::crypto::{
     WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key,
 };
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use tokio_rustls::rustls::server::ParsedCertificate;
-use tokio_rustls::rustls::{
-    CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
-};
+use tokio_rustls::rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 use x509_parser::asn1_rs::Any;
-use x509_parser::prelude::{
-    FromDer, GeneralName, ParsedExtension, SubjectPublicKeyInfo, X509Certificate, X509Version,
-};
+use x509_parser::prelude::{FromDer, GeneralName, SubjectPublicKeyInfo, X509Certificate};
 use x509_parser::signature_algorithm::SignatureAlgorithm;
+
+use super::certificate_path::verify_path;
 
 #[derive(Debug)]
 pub struct LibpqVerifier {
@@ -41,49 +37,14 @@ impl ServerCertVerifier for LibpqVerifier {
         intermediates: &[CertificateDer],
         _server_name: &ServerName,
         _ocsp_response: &[u8],
-        now: UnixTime,
+        _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
-        // The other certificates of the root file can only complete a path to a self-signed one.
-        let (roots, other_issuers): (Vec<_>, Vec<_>) =
-            (roots.iter().cloned()).partition(|encoded| {
-                parse_certificate(encoded).is_ok_and(|root| is_self_signed(&root))
-            });
-        let intermediates = &[intermediates, &other_issuers].concat();
+        verify_path(end_entity, intermediates, roots)?;
         let certificate = parse_certificate(end_entity)?;
-        let name_source = match &self.host {
-            Some(host) => Some(find_name(&certificate, host).ok_or_else(|| {
-                Error::General(format!(
-                    "the certificate of {} is not for {host}",
-                    certificate.subject()
-                ))
-            })?),
-            None => None,
-        };
-        // webpki does not apply an issuer's name constraints to a common name.
-        if name_source == Some(NameSource::CommonName)
-            || certificate.version() != X509Version::V3
-            || certificate.is_ca()
-        {
-            verify_unconstrained_chain(&certificate, intermediates, &roots)?;
-        } else {
-            let mut store = RootCertStore::empty();
-            // webpki takes only the name and the key of a root.
-            let is_usable = |encoded: &&CertificateDer| {
-                parse_certificate(encoded).is_ok_and(|root| {
-                    root.validity().is_valid() && (root == certificate || can_issue(&root, true))
-                })
-            };
-            store.add_parsable_certificates(roots.iter().filter(is_usable).cloned());
-            let (certificate, algorithms) =
-                (ParsedCertificate::try_from(end_entity)?, self.algorithms.all);
-            verify_server_cert_signed_by_trust_anchor(
-                &certificate,
-                &store,
-                intermediates,
-                now,
-                algorithms,
-            )?;
+        if let Some(host) = self.host.as_ref().filter(|host| !has_name(&certificate, host)) {
+            let subject = certificate.subject();
+            return Err(Error::General(format!("the certificate of {subject} is not for {host}")));
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -133,22 +94,6 @@ fn verify_key_signature(
         .ok_or(CertificateError::BadSignature.into())
 }
 
-/// Like OpenSSL, compares only names and key identifiers, because a root's signature proves nothing.
-fn is_self_signed(certificate: &X509Certificate) -> bool {
-    let (mut subject_key, mut issuer_key) = (None, None);
-    for extension in certificate.extensions() {
-        match extension.parsed_extension() {
-            ParsedExtension::SubjectKeyIdentifier(key) => subject_key = Some(key),
-            ParsedExtension::AuthorityKeyIdentifier(issuer) => {
-                issuer_key = issuer.key_identifier.as_ref();
-            }
-            _ => {}
-        }
-    }
-    certificate.subject() == certificate.issuer()
-        && subject_key.zip(issuer_key).is_none_or(|(subject, issuer)| subject == issuer)
-}
-
 /// Returns the `tls-server-end-point` channel binding of RFC 5929: the hash of `encoded` with the
 /// function of its signature, or `None` if that has no known function.
 pub fn compute_channel_binding(encoded: &CertificateDer) -> Option<Vec<u8>> {
@@ -184,14 +129,8 @@ pub fn parse_certificate<'a>(encoded: &'a CertificateDer) -> Result<X509Certific
     Ok(X509Certificate::from_der(encoded).map_err(|_| CertificateError::BadEncoding)?.1)
 }
 
-#[derive(PartialEq)]
-enum NameSource {
-    AlternativeName,
-    CommonName,
-}
-
 /// The common name counts only if no alternative name has the type of `host`.
-fn find_name(certificate: &X509Certificate, host: &str) -> Option<NameSource> {
+fn has_name(certificate: &X509Certificate, host: &str) -> bool {
     let address = host.parse().ok().map(|address| match address {
         IpAddr::V4(address) => address.octets().to_vec(),
         IpAddr::V6(address) => address.octets().to_vec(),
@@ -201,7 +140,7 @@ fn find_name(certificate: &X509Certificate, host: &str) -> Option<NameSource> {
         _ => pattern.eq_ignore_ascii_case(host),
     };
     let mut uses_common_name = true;
-    let extension = certificate.subject_alternative_name().ok()?;
+    let Ok(extension) = certificate.subject_alternative_name() else { return false };
     for name in extension.iter().flat_map(|extension| &extension.value.general_names) {
         let (is_match, is_address) = match name {
             GeneralName::DNSName(pattern) => (matches_host(pattern), false),
@@ -209,89 +148,12 @@ fn find_name(certificate: &X509Certificate, host: &str) -> Option<NameSource> {
             _ => continue,
         };
         if is_match {
-            return Some(NameSource::AlternativeName);
+            return true;
         }
         uses_common_name &= is_address != address.is_some();
     }
-    let common_name = certificate.subject().iter_common_name().next()?.as_str().ok()?;
-    (uses_common_name && matches_host(common_name)).then_some(NameSource::CommonName)
-}
-
-/// Validates the path from `leaf` to one of `roots`, and refuses one that has name constraints.
-fn verify_unconstrained_chain(
-    leaf: &X509Certificate,
-    intermediates: &[CertificateDer],
-    roots: &[CertificateDer],
-) -> Result<(), Error> {
-    // Each step may check the signature of every intermediate.
-    const MAX_INTERMEDIATE_COUNT: usize = 16;
-    let intermediates = &intermediates[..intermediates.len().min(MAX_INTERMEDIATE_COUNT)];
-    let mut issuers: Vec<_> = roots.iter().flat_map(parse_certificate).collect();
-    let root_count = issuers.len();
-    issuers.extend(intermediates.iter().flat_map(parse_certificate));
-    let mut certificate = leaf;
-    for depth in 0..intermediates.len() + 2 {
-        let is_root = issuers[..root_count].contains(certificate);
-        if let Some(defect) = find_defect(certificate, depth, is_root) {
-            return Err(Error::General(format!(
-                "the certificate of {} {defect}",
-                certificate.subject()
-            )));
-        }
-        if is_root {
-            return Ok(());
-        }
-        let signers = issuers.iter().filter(|issuer| {
-            issuer.subject() == certificate.issuer()
-                && certificate.verify_signature(Some(issuer.public_key())).is_ok()
-        });
-        let issuer = signers.min_by_key(|issuer| !issuer.validity().is_valid());
-        certificate = issuer.ok_or(CertificateError::UnknownIssuer)?;
-    }
-    Err(CertificateError::UnknownIssuer.into())
-}
-
-fn can_issue(certificate: &X509Certificate, is_root: bool) -> bool {
-    certificate.is_ca() || (is_root && certificate.version() == X509Version::V1)
-}
-
-/// Returns why `certificate` cannot be `depth` steps above the server's in a path.
-fn find_defect(certificate: &X509Certificate, depth: usize, is_root: bool) -> Option<&'static str> {
-    const SHA1_WITH_RSA: [&str; 2] = ["1.2.840.113549.1.1.5", "1.3.14.3.2.29"];
-    if !certificate.validity().is_valid() {
-        return Some("has expired or is not valid yet");
-    }
-    if !is_root
-        && SHA1_WITH_RSA.contains(&&*certificate.signature_algorithm.algorithm.to_id_string())
-    {
-        return Some("is signed with SHA-1");
-    }
-    if depth > 0 && !can_issue(certificate, is_root) {
-        return Some("is not a CA");
-    }
-    certificate.extensions().iter().find_map(|extension| match extension.parsed_extension() {
-        ParsedExtension::BasicConstraints(constraints) => constraints
-            .path_len_constraint
-            .is_some_and(|max_length| depth > max_length as usize + 1)
-            .then_some("does not allow so many intermediate certificates"),
-        ParsedExtension::KeyUsage(usage) => {
-            let is_allowed =
-                if depth > 0 { usage.key_cert_sign() } else { usage.digital_signature() };
-            (!is_allowed).then_some("has the wrong key usage")
-        }
-        ParsedExtension::ExtendedKeyUsage(usage) => {
-            (!usage.server_auth).then_some("is not for servers")
-        }
-        ParsedExtension::NameConstraints(_) => Some(
-            "has name constraints; unlike libpq, surgepage then needs a version 3 server \
-             certificate that is not a CA and has the host as an alternative name",
-        ),
-        ParsedExtension::SubjectAlternativeName(_) => None,
-        ParsedExtension::ParseError { .. } => Some("has an invalid extension"),
-        _ => {
-            extension.critical.then_some("has a critical extension that surgepage does not support")
-        }
-    })
+    let common_name = certificate.subject().iter_common_name().next();
+    uses_common_name && common_name.is_some_and(|name| name.as_str().is_ok_and(matches_host))
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 mod authentication;
 mod certificate;
+mod certificate_path;
 mod connection;
 mod connection_string;
 mod continuity;

@@ -17,7 +17,7 @@ const CERTIFICATE_SCRIPT: &str = r#"
     create_signed() {
         openssl req $options -subj "/CN=$3" -keyout $1.key -out request
         echo "$4" > extensions
-        openssl x509 -req -in request -CA $2.crt -CAkey $2.key -CAcreateserial -sha384 \
+        openssl x509 -req -in request -CA $2.crt -CAkey $2.key -CAcreateserial ${5:--sha384} \
             ${4:+-extfile extensions} -out $1.crt
         [ $2 = root ] || cat $2.crt >> $1.crt
     }
@@ -38,6 +38,12 @@ const CERTIFICATE_SCRIPT: &str = r#"
     echo basicConstraints=CA:false > extensions
     openssl x509 -req -in request -signkey pinned.key -extfile extensions -out pinned.crt
     create_signed from_pinned pinned other subjectAltName=DNS:localhost
+    create_signed constrained root constrained 'basicConstraints=CA:true
+        nameConstraints=critical,permitted;DNS:.inside.test'
+    create_signed inside constrained db.inside.test
+    create_signed outside constrained db.outside.test
+    create_signed for_clients root localhost extendedKeyUsage=clientAuth
+    create_signed expired root localhost '' '-sha256 -days -1'
     create_signed client root certified basicConstraints=CA:false
     create_signed client_version_1 root certified
     chmod 600 *.key
@@ -143,6 +149,10 @@ fn stream_accepts_the_connections_that_libpq_accepts() -> Result<()> {
             &[("sslrootcert=bundle.crt", true), ("sslrootcert=intermediate.crt", false)],
         ),
         ("from_leaf", "TLSv1.3", &[("", false)]),
+        ("inside", "TLSv1.3", &[("host=db.inside.test", true)]),
+        ("outside", "TLSv1.3", &[("host=db.outside.test", false)]),
+        ("for_clients", "TLSv1.3", &[("", false)]),
+        ("expired", "TLSv1.3", &[("", false)]),
         ("from_impostor", "TLSv1.3", &[("", false)]),
         ("from_pinned", "TLSv1.3", &[("sslrootcert=pinned.crt", false)]),
     ] {
