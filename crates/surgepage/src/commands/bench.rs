@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use surgepage_bench::{BenchError, Options, Workload, run_workload};
+use surgepage_bench::{BenchError, Options, Report, Workload, run_workload};
 
 use crate::arguments::OutputArguments;
 use crate::exit_status::UsageError;
@@ -26,7 +26,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let workload = Workload::load(&arguments.workload).map_err(convert_error)?;
-    run_and_print(workload, &arguments.options, &arguments.format)
+    run_and_print(workload, &arguments.options, &arguments.format, Report::to_string)
 }
 
 /// Runs `workload` and prints its report. Wrong answers are an error.
@@ -34,12 +34,15 @@ pub fn run_and_print(
     workload: Workload,
     options: &Options,
     format: &OutputArguments,
+    describe_report: fn(&Report) -> String,
 ) -> anyhow::Result<()> {
     let report =
         run_workload(&std::env::current_exe()?, workload, options).map_err(convert_error)?;
     if options.get_machine().index == 0 {
         let page = std::path::absolute(options.output.join("report.html"))?;
-        format.print(&report, |report| format!("\n{report}\n\nReport: {}", page.display()))?;
+        format.print(&report, |report| {
+            format!("\n{}\n\nReport: {}", describe_report(report), page.display())
+        })?;
     } else {
         format.print(&report.verdict, ToString::to_string)?;
     }
