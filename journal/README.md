@@ -102,6 +102,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Running stock PostgreSQL on the cluster](design/postgres/postgres-compute-node.md)
 - [Full-page images on demand](design/postgres/postgres-full-page-writes.md)
 - [Reading the latest commit on a read node](design/postgres/postgres-read-consistency.md)
+- [Validating a stock primary's certificate](design/postgres/stream-certificates.md)
 - [Speed of PostgreSQL compute nodes](design/postgres/postgres-compute-speed.md)
 - [The commit path of a compute node](design/postgres/postgres-commit-path.md)
 - [Skipping records on read nodes](design/postgres/postgres-skipped-records.md)
@@ -159,6 +160,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A model's test of PostgreSQL's metadata on real processes](reviews/postgres-metadata-test.md)
 - [A model's test of automatic failover](reviews/failover-test.md)
 - [The checks of 0.3.0's safety fixes](reviews/safety-checks.md)
+- [A model's test of versions that a copy takes from its peer](reviews/peer-versions-test.md)
 - [What deletes, trims or overwrites](reviews/deletions.md)
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)

@@ -46,4 +46,4 @@ From the source of 18.0, 18.6 and 18.7:
 ## Certificates
 
 OpenSSL would match libpq exactly, but adds a second TLS library to the build. webpki still verifies ordinary chains, and a short
-path check covers version 1, CA-marked and common-name certificates. It refuses name constraints by name instead of applying them.
+path check covers version 1, CA-marked and common-name certificates. It refuses name constraints by name instead of applying them. [That is superseded](stream-certificates.md).
