@@ -161,6 +161,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A model's test of automatic failover](reviews/failover-test.md)
 - [The checks of 0.3.0's safety fixes](reviews/safety-checks.md)
 - [A model's test of versions that a copy takes from its peer](reviews/peer-versions-test.md)
+- [A model's test of the commit path, skipped records and hint bits](reviews/commit-path-test.md)
 - [What deletes, trims or overwrites](reviews/deletions.md)
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)
