@@ -41,7 +41,7 @@ def load_service(directory, name):
 
 def get_volume(directory, name):
     is_in_memory = COMPOSE["volumes"][name] is not None
-    return (Path("/dev/shm") if is_in_memory else directory) / name
+    return (directory / "memory" if is_in_memory else directory) / name
 
 
 def load_pod(directory, name, index):
@@ -66,7 +66,7 @@ def load_pod(directory, name, index):
     for mount in container["volumeMounts"]:
         volume = volumes.get(mount["name"], {})
         is_in_memory = volume.get("emptyDir", {}).get("medium") == "Memory"
-        source = (Path("/dev/shm") if is_in_memory else directory) / pod_name / mount["name"]
+        source = (directory / "memory" if is_in_memory else directory) / pod_name / mount["name"]
         create_directory(source)
         if "configMap" in volume:
             source = directory / "config" / mount["subPath"]
@@ -161,10 +161,11 @@ def test_manifest_is_valid():
 @pytest.mark.parametrize("check", [check_compose, check_kubernetes])
 def test_containers_keep_commits_through_restarts(check, tmp_path):
     namespaces = ["--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    script = 'mount -t tmpfs tmpfs /dev/shm && exec "$@"'
-    command = ["sh", "-c", script, "sh", sys.executable, __file__, check.__name__, tmp_path]
+    command = [sys.executable, __file__, check.__name__, tmp_path]
     subprocess.run(["unshare", *namespaces, *command], check=True)
 
 
 if __name__ == "__main__":
-    globals()[sys.argv[1]](Path(sys.argv[2]))
+    memory_directory = create_directory(Path(sys.argv[2], "memory"))
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", memory_directory], check=True)
+    globals()[sys.argv[1]](memory_directory.parent)

@@ -1,6 +1,6 @@
 //! `surgepage archive`.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use surgepage_archive::{Archive, RestorableRange};
@@ -8,11 +8,16 @@ use surgepage_client::{Client, ClusterStatus, Position};
 use surgepage_postgres_compute::RestoredDatabase;
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::page_server::GetStoredShardMap;
+use tokio::time::{Instant, sleep};
 
 use super::log::{find_surviving_log_start, has_every_shard};
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::position_arguments::{find_position_at, parse_time_or_utc};
 use crate::transfer::has_atomic_batches;
+
+/// How long `create` waits for the page servers to checkpoint the start that a majority holds.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(15);
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Show what the archive can restore, or replace a lost archive
 #[derive(clap::Args)]
@@ -87,8 +92,15 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         }
         Action::Create(_) => {
             let client = common.client.create_client()?;
-            let status = client.get_cluster_status().await;
-            let start = find_retained_log_start(&client, &status).await?;
+            let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+            let (status, start) = loop {
+                let status = client.get_cluster_status().await;
+                let (start, may_advance) = find_retained_log_start(&client, &status).await?;
+                if !may_advance || Instant::now() >= deadline {
+                    break (status, start);
+                }
+                sleep(CHECKPOINT_POLL_INTERVAL).await;
+            };
             if config.is_imported == Some(true) {
                 check_shards_loaded(&client, status, start).await?;
             }
@@ -131,14 +143,15 @@ async fn check_shards_loaded(
 
 /// Returns the oldest position that a majority of the replicas hold, so that one lost disk does not
 /// stop the first upload. They may trim everything before the start of an archive, so if a page
-/// server is down or needs older log, it is the oldest position of any replica.
+/// server is down or needs older log, it is the oldest position of any replica. It also returns
+/// whether that is only until the running nodes have caught up.
 async fn find_retained_log_start(
     client: &Client,
     status: &ClusterStatus,
-) -> anyhow::Result<Position> {
+) -> anyhow::Result<(Position, bool)> {
     let Some(leader) = status.find_leader() else {
         let start = find_surviving_log_start(client.get_config()).await;
-        return start.context("the log service has no leader");
+        return Ok((start.context("the log service has no leader")?, false));
     };
     let replicas = status.log_replicas.iter().filter_map(|node| node.status.as_ref());
     let current_replicas = replicas.filter(|replica| replica.is_current && !replica.is_recovering);
@@ -152,7 +165,9 @@ async fn find_retained_log_start(
         })
     };
     let oldest_start = starts.into_iter().fold(leader.trimmed, Position::min);
-    Ok(majority_start.filter(is_checkpointed).unwrap_or(oldest_start))
+    let start = majority_start.filter(is_checkpointed).unwrap_or(oldest_start);
+    let are_servers_running = status.page_servers.iter().all(|node| node.status.is_some());
+    Ok((start, are_servers_running && Some(start) != majority_start))
 }
 
 fn format_range(
