@@ -136,3 +136,9 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
   any `streaming` connection for the stream, which first compares WAL on two others. It now waits for the connection that holds the slot.
 - `leader_that_receives_an_upload_is_not_reported` timed out once, while its proxies shared a process in which the start of a node took 3 to 4 s. The tests of slow uplinks now run
   in processes of their own, and passed 120 loaded runs, and 8 on one overloaded core. The timeout was not reproduced, so those stalls are only its likely cause.
+
+## The fuzzer of control requests moved every replica
+
+`no_control_request_crashes_a_node` failed in 4 of 5 runs, waiting for a leader. In the run that we inspected, all three replicas had moved to random addresses, in the
+second in which `share_log_view` is fuzzed. A node's credential may report moves, and the test allows such roles to stop the service, but it needed a leader
+for the next method. New methods had probably shifted its random numbers. It now sends the same moves last, after it has found a leader.

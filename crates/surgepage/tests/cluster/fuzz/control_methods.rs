@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use serde_json::{Value, json};
-use surgepage_client::PageId;
+use surgepage_client::{Client, PageId};
 use surgepage_local_cluster::ClusterLayout;
 use surgepage_protocol::control::clients::ClientCounters;
 use surgepage_protocol::control::role::{Role, list_methods};
@@ -112,9 +112,45 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
     vec![template]
 }
 
-/// Sends the mutations of every method that needs one of `roles` to the leader and to a worker.
-async fn send_mutations(cluster: &TestCluster, roles: &[Role], random: &mut Rng) {
-    let client = cluster.connect();
+/// Returns whether `params` give another address to a replica of the cluster.
+fn moves_existing_replica(method: &str, params: &Value) -> bool {
+    let pointer = match method {
+        "move_replica" => "/replica",
+        "share_log_view" => "/view/moved_replicas/0/id",
+        "announce_replica_moves" => "/moved_replicas/0/id",
+        _ => return false,
+    };
+    let replica_count = ClusterLayout::default().log_replica_count.into();
+    params.pointer(pointer).and_then(Value::as_u64).is_some_and(|id| id < replica_count)
+}
+
+/// Sends `calls` to the leader and to a worker.
+async fn send_calls(cluster: &TestCluster, client: &Client, calls: &[String]) {
+    let writer = client.with_timeout(Duration::from_secs(1)).open_exclusive_writer().await;
+    for endpoint in list_endpoints(cluster).await {
+        let mut connection = open_connection(cluster.get_config(), endpoint).await;
+        for call in calls {
+            connection.sender.send_now(&build_frame(FrameKind::Control, call.as_bytes()));
+            // Some requests wait, and some have many replies.
+            if let Ok(Err(_)) =
+                timeout(Duration::from_millis(20), connection.reader.read_frame()).await
+            {
+                assert_no_panic(cluster, call);
+                connection = open_connection(cluster.get_config(), endpoint).await;
+            }
+            // The leader computes with most values only when it admits an append.
+            if let Ok(writer) = &writer {
+                let append = writer.append(encode_write(PageId::new(2, 0), 0, b"data"));
+                let _ = timeout(Duration::from_millis(2), append).await;
+            }
+        }
+    }
+}
+
+/// Sends the mutations of every method that needs one of `roles`. It returns those that move a
+/// replica instead, because the log may rightly have no leader after them.
+async fn send_mutations(cluster: &TestCluster, roles: &[Role], random: &mut Rng) -> Vec<String> {
+    let (client, mut move_calls) = (cluster.connect(), Vec::new());
     let map = client.get_shard_map().await.unwrap();
     let mut methods: Vec<_> =
         list_methods().filter(|access| roles.contains(&access.1)).map(|access| access.0).collect();
@@ -128,28 +164,13 @@ async fn send_mutations(cluster: &TestCluster, roles: &[Role], random: &mut Rng)
             .collect();
         mutations.dedup();
         random.shuffle(&mut mutations);
-        let writer = client.with_timeout(Duration::from_secs(1)).open_exclusive_writer().await;
-        for endpoint in list_endpoints(cluster).await {
-            let mut connection = open_connection(cluster.get_config(), endpoint).await;
-            for params in &mutations {
-                let call = json!({"method": method, "params": params}).to_string();
-                connection.sender.send_now(&build_frame(FrameKind::Control, call.as_bytes()));
-                // Some requests wait, and some have many replies.
-                if let Ok(Err(_)) =
-                    timeout(Duration::from_millis(20), connection.reader.read_frame()).await
-                {
-                    assert_no_panic(cluster, &call);
-                    connection = open_connection(cluster.get_config(), endpoint).await;
-                }
-                // The leader computes with most values only when it admits an append.
-                if let Ok(writer) = &writer {
-                    let append = writer.append(encode_write(PageId::new(2, 0), 0, b"data"));
-                    let _ = timeout(Duration::from_millis(2), append).await;
-                }
-            }
-        }
+        let encode_call = |params| json!({"method": method, "params": params}).to_string();
+        let moves = mutations.extract_if(.., |params| moves_existing_replica(method, params));
+        move_calls.extend(moves.map(encode_call));
+        send_calls(cluster, &client, &Vec::from_iter(mutations.into_iter().map(encode_call))).await;
         assert_no_panic(cluster, method);
     }
+    move_calls
 }
 
 #[tokio::test]
@@ -169,8 +190,9 @@ async fn no_control_request_crashes_a_node() {
         history.assert_copy_matches(&client, end, history.end).await;
 
         // These roles may stop the service, but not crash a node.
-        send_mutations(&cluster, &[Role::Node, Role::Admin], &mut random).await;
-        cluster.find_leader().await;
+        let move_calls = send_mutations(&cluster, &[Role::Node, Role::Admin], &mut random).await;
+        assert!(!move_calls.is_empty());
+        send_calls(&cluster, &client, &move_calls).await;
         sleep(Duration::from_millis(500)).await;
         assert_no_panic(&cluster, format_args!("seed {seed}"));
         cluster.check_processes().unwrap();
