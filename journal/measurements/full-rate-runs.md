@@ -168,3 +168,6 @@ Runs with a burst of 15 s and 40 or 50% of the pages, on 16 Zen 3 cores. None ho
 | 0.5 | 0.08% | No | All | 6.8 | 1.9 | 248 | 4 | 7.9 |
 
 The first two had a p99 of 15 ms in second 0, with punctual load threads. That and the single slow seconds without a host stall are not traced.
+
+One more full-rate run on the Intel VM, with the changes to the store, the guard and the read order, is void with 24% steal; four light tests ran beside it. It saved 64% of the burst on 11.4 busy cores,
+at a read p99 of 95 ms. No read failed, and every answer was right.

@@ -141,4 +141,13 @@ The cluster tests that are new since 092edbd ran repeatedly on four cores of an 
 
 `no_control_request_crashes_a_node` failed in 4 of 5 runs, waiting for a leader. In the run that we inspected, all three replicas had moved to random addresses, in the
 second in which `share_log_view` is fuzzed. A node's credential may report moves, and the test allows such roles to stop the service, but it needed a leader
-for the next method. New methods had probably shifted its random numbers. It now sends the same moves last, after it has found a leader.
+for the next method. New methods had probably shifted its random numbers. It now sends the same moves last, after it has found a leader, and also to a new cluster.
+
+Another model read this change and three others:
+
+| Test | Verdict |
+|---|---|
+| That fuzzer | The old test was wrong. The new one is slightly weaker, since no other method follows a move. |
+| The guard's model (1c3465e1) | The old cost was wrong. The new case is weaker: a log that takes 6 to 10% of a core is no longer asserted to be unthrottled. |
+| `history_that_fills_memory_stops_writes_only_until_it_expires` | As strict. A new test covers the case with an archive. |
+| `wal_that_the_cluster_never_had_is_an_error` | The old test was wrong, and the new one is as strict. |

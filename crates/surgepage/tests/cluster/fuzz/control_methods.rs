@@ -173,13 +173,17 @@ async fn send_mutations(cluster: &TestCluster, roles: &[Role], random: &mut Rng)
     move_calls
 }
 
+async fn start_cluster() -> TestCluster {
+    TestCluster::start_with(ClusterLayout::default(), |config| {
+        (config.shard_count, config.enable_test_features) = (4, false);
+    })
+    .await
+}
+
 #[tokio::test]
 async fn no_control_request_crashes_a_node() {
     for seed in get_seeds() {
-        let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
-            (config.shard_count, config.enable_test_features) = (4, false);
-        })
-        .await;
+        let cluster = start_cluster().await;
         let (client, mut history) = (cluster.connect(), PageHistory::new());
         history.append_records(&client.open_writer().await.unwrap(), 100_000).await;
         let mut random = Rng::with_seed(seed);
@@ -192,9 +196,12 @@ async fn no_control_request_crashes_a_node() {
         // These roles may stop the service, but not crash a node.
         let move_calls = send_mutations(&cluster, &[Role::Node, Role::Admin], &mut random).await;
         assert!(!move_calls.is_empty());
-        send_calls(&cluster, &client, &move_calls).await;
-        sleep(Duration::from_millis(500)).await;
-        assert_no_panic(&cluster, format_args!("seed {seed}"));
-        cluster.check_processes().unwrap();
+        // After the other methods, the first cluster may refuse every move.
+        for cluster in [cluster, start_cluster().await] {
+            send_calls(&cluster, &cluster.connect(), &move_calls).await;
+            sleep(Duration::from_millis(500)).await;
+            assert_no_panic(&cluster, format_args!("seed {seed}"));
+            cluster.check_processes().unwrap();
+        }
     }
 }
