@@ -54,13 +54,21 @@ def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start(
         shutil.rmtree(lagging.data_directory)
         lagging.start_process()
 
-        def find_archive_status() -> dict[str, Any] | None:
-            status = list_statuses()[0].get("archive") or {}
+        def find_archive_status(index: int) -> dict[str, Any] | None:
+            status = list_statuses()[index].get("archive") or {}
             is_final = status.get("archive_id") or "has lost objects" in (status.get("error") or "")
             return status if is_final else None
 
-        status = wait_until("log replica 0 has checked the new archive", find_archive_status)
-        assert status.get("archive_id"), f"nothing is uploaded: {status}"
+        # A replica that has trimmed more than the other refuses the archive until that one uploads.
+        statuses = [
+            wait_until("log replica 0 has checked the new archive", lambda: find_archive_status(0)),
+            wait_until("log replica 1 has checked the new archive", lambda: find_archive_status(1)),
+        ]
+        assert any(item.get("archive_id") for item in statuses), f"nothing is uploaded: {statuses}"
+        wait_until(
+            "log replicas 0 and 1 use the new archive",
+            lambda: all((find_archive_status(index) or {}).get("archive_id") for index in (0, 1)),
+        )
 
 
 def test_server_without_the_log_serves_no_record_that_older_log_disks_have_lost() -> None:
