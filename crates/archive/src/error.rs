@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use surgepage_format::Position;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
@@ -47,7 +48,7 @@ pub enum ArchiveError {
     OtherCluster { owner: Uuid, cluster_id: Uuid },
     /// The archive belongs to a log with the same cluster id and another history.
     #[error("the archive belongs to another log, of epoch {owner_epoch}")]
-    OtherLog { owner_epoch: u64 },
+    OtherLog { owner_epoch: Epoch },
     /// An intact object was copied from elsewhere.
     #[error("the archive object {object} belongs to another archive, {id}")]
     ForeignObject { object: String, id: Uuid },

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{ANY_EPOCH, ArchiveLineage, Lineage, Origin};
+use surgepage_protocol::{Epoch, Term};
 
 use crate::{Archive, ArchiveError};
 
@@ -18,7 +19,9 @@ pub(crate) trait LogObject {
 
 /// Returns the fields that `origin` adds to the end of an object's name.
 pub fn format_origin(origin: Option<Origin>) -> String {
-    origin.map_or_else(String::new, |Origin { epoch, term }| format!("-{epoch:016x}-{term:016x}"))
+    origin.map_or_else(String::new, |Origin { epoch: Epoch(epoch), term: Term(term) }| {
+        format!("-{epoch:016x}-{term:016x}")
+    })
 }
 
 /// The lineage of the newest owner that a handle or its clones have read.

@@ -6,6 +6,7 @@
 use object_store::PutMode;
 use object_store::path::Path;
 use surgepage_format::Position;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ArchiveLineage, Lineage};
@@ -16,7 +17,7 @@ use crate::{Archive, ArchiveError};
 
 impl Archive {
     /// Returns the epoch that owns the archive, or [`surgepage_protocol::lineage::ANY_EPOCH`].
-    pub async fn read_owner_epoch(&self) -> Result<u64, ArchiveError> {
+    pub async fn read_owner_epoch(&self) -> Result<Epoch, ArchiveError> {
         Ok(self.read_owner().await?.1.unwrap_or_default().get_epoch())
     }
 

@@ -9,6 +9,7 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::Origin;
+use surgepage_protocol::{Epoch, Term};
 
 use crate::archive::parse_name_fields;
 use crate::lineage_filter::{LogObject, format_origin};
@@ -79,7 +80,8 @@ impl StoredSegment {
         let (range, stamp) = match parse_name_fields(&object.location) {
             Some([end, start, epoch, term, microseconds]) => {
                 let time = SystemTime::UNIX_EPOCH + Duration::from_micros(microseconds);
-                let stamp = SegmentStamp { origin: Origin { epoch, term }, time };
+                let stamp =
+                    SegmentStamp { origin: Origin { epoch: Epoch(epoch), term: Term(term) }, time };
                 (SegmentRange { end: Position(end), start: Position(start) }, Some(stamp))
             }
             None => (SegmentRange::from_path(&object.location)?, None),

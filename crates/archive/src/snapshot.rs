@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::{PAGE_SIZE, Page, PageId, Position};
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage, Origin};
 use surgepage_protocol::shard::ShardId;
+use surgepage_protocol::{Epoch, Term};
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
@@ -74,7 +75,9 @@ impl SnapshotName {
     pub fn from_path(path: &Path) -> Option<Self> {
         let ([end, start, first_shard, last_shard, id], origin) = match parse_name_fields::<7>(path)
         {
-            Some([fields @ .., epoch, term]) => (fields, Some(Origin { epoch, term })),
+            Some([fields @ .., epoch, term]) => {
+                (fields, Some(Origin { epoch: Epoch(epoch), term: Term(term) }))
+            }
             None => (parse_name_fields(path)?, None),
         };
         Some(Self {

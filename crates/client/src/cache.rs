@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::lineage::compute_history_key;
+use surgepage_protocol::{Epoch, ServiceError};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -45,13 +45,13 @@ pub struct CacheStatistics {
 #[derive(Default)]
 struct CacheState {
     /// The pages, with the history key of their positions. Absent while there is no feed.
-    pages: Option<(u64, PageCache)>,
+    pages: Option<(Epoch, PageCache)>,
     statistics: CacheStatistics,
     last_wait_timeout: Option<Instant>,
 }
 
 impl CacheState {
-    fn find_pages(&mut self, history_key: u64) -> Option<&mut PageCache> {
+    fn find_pages(&mut self, history_key: Epoch) -> Option<&mut PageCache> {
         self.pages.as_mut().filter(|(key, _)| *key == history_key).map(|(_, pages)| pages)
     }
 }
@@ -97,7 +97,7 @@ impl Client {
         })
     }
 
-    fn get_history_key(&self) -> u64 {
+    fn get_history_key(&self) -> Epoch {
         let epoch = &self.shared.log_service.knowledge.epoch;
         compute_history_key(epoch.get_epoch(), epoch.get_history_id())
     }
@@ -208,7 +208,7 @@ impl CacheHandle {
     /// Returns the cached version of each of `page_ids`, after a short wait for a feed that is behind.
     async fn find_pages(
         &self,
-        history_key: u64,
+        history_key: Epoch,
         page_ids: &[PageId],
         position: Position,
         now: Instant,
@@ -227,7 +227,7 @@ impl CacheHandle {
     /// Returns `None` if a read that may begin to wait at `wait_start` should do so.
     fn look_up_pages(
         &self,
-        history_key: u64,
+        history_key: Epoch,
         page_ids: &[PageId],
         position: Position,
         wait_start: Option<Instant>,

@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use surgepage_protocol::control::discovery::{GetLogView, LogView, MovedReplica};
 use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::lineage::ANY_EPOCH;
-use surgepage_protocol::{ReplicaId, ServiceError};
+use surgepage_protocol::{Epoch, ReplicaId, ServiceError};
 use surgepage_transport::TransportError;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -250,7 +250,11 @@ impl Client {
     }
 
     /// Fails unless `epoch` is the accepted one, and unless that is pinned, was the log's at `time` or later.
-    pub(crate) async fn check_epoch(&self, epoch: u64, time: Instant) -> Result<(), ServiceError> {
+    pub(crate) async fn check_epoch(
+        &self,
+        epoch: Epoch,
+        time: Instant,
+    ) -> Result<(), ServiceError> {
         let lease = &self.shared.log_service.knowledge.epoch;
         let is_confirmed = || lease.is_valid_at(time) && lease.get_epoch() == epoch;
         if !is_confirmed() {

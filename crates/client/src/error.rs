@@ -4,8 +4,8 @@ use std::io::ErrorKind::ConnectionRefused;
 use std::time::Duration;
 
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::condition::ConflictCause;
+use surgepage_protocol::{Epoch, ServiceError};
 use surgepage_transport::{Endpoint, TransportError};
 
 /// The failure of a client call, after the client's own retries.
@@ -43,7 +43,7 @@ pub enum ClientError {
          epoch {current_epoch}, so pages and positions from before it may be wrong; discard them, \
          and call accept_epoch or restart the program"
     )]
-    EpochEnded { pinned_epoch: u64, current_epoch: u64 },
+    EpochEnded { pinned_epoch: Epoch, current_epoch: Epoch },
 }
 
 /// What a program can do about a [`ClientError`]. Python has a class for each, and C a code.

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use surgepage_config::ClusterConfig;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::change_version::{ChangeVersion, VERSIONED_METHODS};
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::role::{Role, list_methods};
+use surgepage_protocol::{Epoch, ServiceError};
 use surgepage_transport::{Connector, Endpoint};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -66,7 +66,7 @@ impl LogService {
     }
 
     /// Takes the epoch of a leader's reply. It fails if the client has accepted another.
-    pub fn observe_epoch(&self, epoch: u64) -> Result<(), ClientError> {
+    pub fn observe_epoch(&self, epoch: Epoch) -> Result<(), ClientError> {
         self.knowledge.epoch.observe_epoch(epoch, Instant::now())
     }
 

@@ -14,7 +14,7 @@ use surgepage_protocol::control::log::{
     GetShardMap, GetShardMapUpdate, GetShardMapVersion, ShardMapUpdate,
 };
 use surgepage_protocol::shard::{ServerEntry, ShardId, ShardMap, ShardMapDelta, ShardMapId};
-use surgepage_protocol::{ServerId, ServiceError, WorkerId};
+use surgepage_protocol::{Epoch, ServerId, ServiceError, WorkerId};
 use surgepage_transport::{Connector, Endpoint};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -67,7 +67,7 @@ type WorkerIds = SmallVec<[WorkerId; 2]>;
 /// One version of the shard map, in the form that reads need.
 pub(crate) struct Routes {
     pub version: u64,
-    epoch: u64,
+    epoch: Epoch,
     /// The workers that serve some shard.
     pub workers: BTreeMap<WorkerId, Arc<Worker>>,
     /// The distinct copy sets.
@@ -223,12 +223,12 @@ impl Router {
     }
 
     /// Returns whether the map of `epoch` and `version` replaces the cached one.
-    pub fn is_newer_map(&self, epoch: u64, version: u64) -> bool {
+    pub fn is_newer_map(&self, epoch: Epoch, version: u64) -> bool {
         self.is_outdated(&self.read_state(), epoch, version)
     }
 
     /// Versions start again with a log that starts from empty disks.
-    fn is_outdated(&self, state: &RouterState, epoch: u64, version: u64) -> bool {
+    fn is_outdated(&self, state: &RouterState, epoch: Epoch, version: u64) -> bool {
         let current_epoch = self.log_service.knowledge.epoch.get_epoch();
         state.routes.as_ref().is_none_or(|routes| {
             (routes.epoch == current_epoch, routes.version) < (epoch == current_epoch, version)

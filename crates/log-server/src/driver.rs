@@ -114,7 +114,7 @@ impl Driver {
             let parts = message.encode_parts();
             let byte_count: usize = parts.iter().map(|(bytes, _)| bytes.len()).sum();
             let is_notification = parts.len() == 1 && self.replica.is_leader();
-            let header = encode_header(FrameKind::Replication, self.replica.get_epoch(), &parts);
+            let header = encode_header(FrameKind::Replication, self.replica.get_epoch().0, &parts);
             let parts = [header].into_iter().chain(parts.into_iter().map(|(bytes, _)| bytes));
             if byte_count > MAX_IMMEDIATE_BYTES {
                 sender.send_parts(parts);

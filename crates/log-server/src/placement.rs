@@ -18,7 +18,7 @@ use surgepage_protocol::control::overrides::Override;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{NodeId, ServerId, ServiceError, WorkerId};
+use surgepage_protocol::{NodeId, ServerId, ServiceError, Term, WorkerId};
 
 use self::stalled_workers::StallDetector;
 use crate::LogHandle;
@@ -161,7 +161,7 @@ fn count_loading_copies(map: &ShardMap) -> usize {
 }
 
 struct PlacementDriver {
-    term: u64,
+    term: Term,
     term_start: Instant,
     map: Arc<ShardMap>,
     map_time: Instant,
@@ -176,7 +176,7 @@ struct PlacementDriver {
 }
 
 impl PlacementDriver {
-    fn new(term: u64) -> Self {
+    fn new(term: Term) -> Self {
         let now = Instant::now();
         let (map, reports, planned_input) = Default::default();
         Self {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surgepage_log::Request;
+use surgepage_protocol::Term;
 use surgepage_protocol::control::change_version::ChangeVersion;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -35,7 +36,9 @@ impl ReaderLimits {
     pub async fn admit_request(&self, request: &Request) -> Option<OwnedSemaphorePermit> {
         let request = match request {
             // It only learns the version, and needs no commit.
-            Request::Change { version: Some(ChangeVersion { term: 0, .. }), .. } => return None,
+            Request::Change { version: Some(ChangeVersion { term: Term(0), .. }), .. } => {
+                return None;
+            }
             Request::Change { request, .. } => request,
             request => request,
         };

@@ -14,10 +14,10 @@ use surgepage_log::storage::{
     LogDamage, LogStorage, RecoveredLog, SegmentWriter, StorageError, UnreadableLog, is_media_error,
 };
 use surgepage_log::{Limits, Replica, ReplicaTable, TICK_INTERVAL};
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::{Epoch, ReplicaId, Term};
 
 use crate::disk::FileDisk;
 use crate::fixed_settings::{SETTINGS_FILE, check_fixed_settings, save_fixed_settings};
@@ -62,7 +62,7 @@ pub(crate) async fn open_log(
     };
     let (storage, mut recovered) = result.map_err(|error| build_refusal(error.to_string()))?;
     // A new directory gets its vote file, then its settings, and only then a term or an entry.
-    let is_used = recovered.vote.term > 0 || recovered.get_end().index > 0;
+    let is_used = recovered.vote.term > Term(0) || recovered.get_end().index > 0;
     if is_used && !has_settings {
         return Err(build_refusal(format!(
             "{SETTINGS_FILE} is missing; put it back, or start on an empty directory"
@@ -145,7 +145,7 @@ async fn can_copy_log(
     config: &ClusterConfig,
     id: ReplicaId,
     table: &ReplicaTable,
-    epoch: u64,
+    epoch: Epoch,
 ) -> Result<bool, LogServerError> {
     let is_misplaced = table.find_entry(id).map(|own| &own.address)
         != ReplicaTable::new(config).find_entry(id).map(|own| &own.address);
@@ -160,7 +160,11 @@ async fn can_copy_log(
 
 /// Returns whether the archive is shown to restore the log at `position` or later, and to have the
 /// `owner_epoch`, if one is given.
-async fn is_archived(config: &ClusterConfig, owner_epoch: Option<u64>, position: Position) -> bool {
+async fn is_archived(
+    config: &ClusterConfig,
+    owner_epoch: Option<Epoch>,
+    position: Position,
+) -> bool {
     let check_archive = async {
         let archive = Archive::open(config).await?;
         let range = archive.find_restorable_range().await?;

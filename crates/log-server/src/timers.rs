@@ -47,7 +47,7 @@ pub(crate) async fn run_timers(handle: LogHandle) {
             let role = (status.leader, status.disk_trust);
             if logged_role.replace(role) != Some(role) {
                 let leader = status.leader.map(|leader| leader.0);
-                tracing::info!(term = status.term, leader, disk_trust = ?role.1, "log role changed");
+                tracing::info!(term = status.term.0, leader, disk_trust = ?role.1, "log role changed");
             }
         }
         tokio::select! {

@@ -19,7 +19,7 @@ use surgepage_protocol::control::holders::Holder;
 use surgepage_protocol::control::metadata::{MetadataRecord, SetMetadata};
 use surgepage_protocol::message::MAX_APPENDS_IN_FLIGHT;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{DecodeError, LeaseId, ProtocolVersion, ReplicaId, WriterId};
+use surgepage_protocol::{DecodeError, Epoch, LeaseId, ProtocolVersion, ReplicaId, Term, WriterId};
 
 use crate::shard_map::{COMPACT_MARKER, EncodedShardMap};
 use crate::{DiskProof, MAX_SESSIONS, ReplicaTable};
@@ -39,7 +39,7 @@ pub(crate) enum Annotation {
     EndedKey(u64),
     Silence(WriterSilence),
     PrimarySilence(PrimarySilence),
-    UnprovenTerm(u64),
+    UnprovenTerm(Term),
     LossEvidence(String),
     LostReplicas(LostReplicas),
     /// The leader's commit index when it sealed the entry. Only a restart reads it.
@@ -48,7 +48,7 @@ pub(crate) enum Annotation {
     TrimPosition(Position),
     MemoryHeadroom(u64),
     /// The epoch, and the change.
-    Metadata(u64, SetMetadata),
+    Metadata(Epoch, SetMetadata),
     Tail(Position, TailState),
 }
 
@@ -81,7 +81,7 @@ pub(crate) struct Annotations {
     /// The last id that release 0.1.0 gave a lease. It counted from 1.
     pub last_version_1_lease: u64,
     /// The last term whose leader no proven majority has elected, so that it may have lacked records.
-    pub unproven_term: u64,
+    pub unproven_term: Term,
     /// The newest ranges of writer ids that the log has passed without opening them. A lost
     /// continuation of the log may have.
     #[serde(skip_serializing_if = "VecDeque::is_empty")]
@@ -110,7 +110,7 @@ pub(crate) struct Annotations {
 /// The replicas without which the epoch's last `log recover` elected the leader of `term`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LostReplicas {
-    pub term: u64,
+    pub term: Term,
     pub ids: BTreeSet<ReplicaId>,
 }
 
@@ -118,7 +118,7 @@ pub(crate) struct LostReplicas {
 /// invalidates it, since a leader of 0.1.x did not reset it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WriterSilence {
-    pub term: u64,
+    pub term: Term,
     pub writer: WriterId,
     pub idle_time: Duration,
 }

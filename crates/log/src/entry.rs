@@ -22,7 +22,7 @@ use surgepage_format::{Position, compute_checksum};
 pub use surgepage_protocol::control::log::LogPoint;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::lineage::Origin;
-use surgepage_protocol::{DecodeError, LeaseId, ReplicaId, WriterId};
+use surgepage_protocol::{DecodeError, LeaseId, ReplicaId, Term, WriterId};
 
 use crate::DiskProof;
 use crate::annotations::Annotation;
@@ -186,7 +186,7 @@ impl Entry {
                 "log entry {index} states the end {position}, but its batches end at {command_end}"
             )));
         }
-        Ok(Self { start, end: LogPoint { term, index, position }, checksum, content })
+        Ok(Self { start, end: LogPoint { term: Term(term), index, position }, checksum, content })
     }
 
     /// Appends the entry to `output`.
@@ -290,7 +290,7 @@ pub(crate) struct EntryBuilder {
 
 impl EntryBuilder {
     /// Creates a builder for the entries of `term` that follow `previous`.
-    pub fn new(term: u64, previous: LogPoint) -> Self {
+    pub fn new(term: Term, previous: LogPoint) -> Self {
         let end = LogPoint { term, index: previous.index + 1, position: previous.position };
         Self {
             buffer: BytesMut::with_capacity(ARENA_BYTES),
@@ -363,7 +363,7 @@ impl EntryBuilder {
         content.advance(4);
         let mut header = &mut content[..];
         header.put_u32_le(length);
-        for field in [end.term, end.index, start.0, end.position.0] {
+        for field in [end.term.0, end.index, start.0, end.position.0] {
             header.put_u64_le(field);
         }
         self.start = end.position;

@@ -202,6 +202,7 @@ mod tests {
     use surgepage_config::{ClusterConfig, PageServerConfig};
     use surgepage_format::Position;
     use surgepage_placement::{PlannerInput, plan_next_map};
+    use surgepage_protocol::{Epoch, Term};
 
     use super::*;
     use crate::LogState;
@@ -238,7 +239,7 @@ mod tests {
         for (map, is_compact) in [(build_map(3, 256), false), (build_map(100, 4096), true)] {
             let map = EncodedShardMap::new(&map);
             let command = ControlCommand::SetShardMap(map.clone());
-            let mut builder = EntryBuilder::new(1, Default::default());
+            let mut builder = EntryBuilder::new(Term(1), Default::default());
             builder.push_control(&command);
             let (entry, mut state) = (builder.seal_entry(), LogState::new(Position(0)));
             let encoding = entry.iterate_commands().next();
@@ -264,7 +265,7 @@ mod tests {
         let map =
             EncodedShardMap::try_from(Bytes::from_static(bytes)).unwrap().decode_map().unwrap();
         let [serving, loading] = [0, 1].map(|index| vec![WorkerId { server: ServerId(5), index }]);
-        assert_eq!((map.version, map.epoch, &*map.servers[0].address), (2, 7, "a:1"));
+        assert_eq!((map.version, map.epoch, &*map.servers[0].address), (2, Epoch(7), "a:1"));
         assert_eq!(map.shards, [ShardCopies { leaving: serving.clone(), serving, loading }]);
     }
 }

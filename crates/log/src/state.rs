@@ -19,7 +19,7 @@ use surgepage_protocol::lineage::{Lineage, find_history_id, get_term_sequence};
 use surgepage_protocol::message::{Append, Appended, MAX_APPENDS_IN_FLIGHT};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{LeaseId, ProtocolVersion, ServiceError, WriterId};
+use surgepage_protocol::{LeaseId, ProtocolVersion, ServiceError, Term, WriterId};
 
 use crate::annotations::{Annotation, Annotations, BatchChecksums, JsonState};
 use crate::entry::{Batch, Command, ControlCommand, Entry, Lease};
@@ -123,15 +123,15 @@ impl LogState {
     /// forced recovery skips many terms, and draws an offset within that gap, since an earlier
     /// recovery may have started from the same disk. The history id gives an offset within the term's
     /// range. Ids stay below 2^53.
-    pub(crate) fn compute_first_id(&self, term: u64) -> u64 {
+    pub(crate) fn compute_first_id(&self, term: Term) -> u64 {
         let history_offset = u64::from(find_history_id(term).unwrap_or(0) >> 12);
         let term_offset = (get_term_sequence(term) << 20) + history_offset;
-        self.lineage.get_first_epoch() / 2 + term_offset + self.lineage.get_epoch() % (1 << 39)
+        self.lineage.get_first_epoch().0 / 2 + term_offset + self.lineage.get_epoch().0 % (1 << 39)
     }
 
     /// Returns the last of the small ids that version 1 gave leases, or 0.
     pub(crate) fn get_last_version_1_lease(&self) -> u64 {
-        let is_small = self.last_lease.0 < self.compute_first_id(0).min(u32::MAX.into());
+        let is_small = self.last_lease.0 < self.compute_first_id(Term(0)).min(u32::MAX.into());
         if is_small { self.last_lease.0 } else { self.get_annotations().last_version_1_lease }
     }
 
@@ -401,7 +401,7 @@ impl LogState {
         self.sessions.insert(writer, session);
         let Annotations { unproven_term, skipped_writer_ids, .. } = &mut self.json.annotations;
         let skipped_ids = WriterId(self.last_writer.0 + 1)..writer;
-        if *unproven_term > 0 && !skipped_ids.is_empty() {
+        if *unproven_term > Term(0) && !skipped_ids.is_empty() {
             skipped_writer_ids.truncate(MAX_SKIPPED_ID_RANGES - 1);
             skipped_writer_ids.push_front(skipped_ids);
         }

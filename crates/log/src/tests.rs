@@ -11,9 +11,9 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, compute_checksum};
-use surgepage_protocol::WriterId;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::Origin;
+use surgepage_protocol::{Epoch, Term, WriterId};
 
 use crate::consensus::TERMS_PER_EPOCH;
 use crate::entry::{Batch, ControlCommand, Entry, EntryBuilder, LogPoint};
@@ -110,7 +110,7 @@ impl LogDisk for MemoryDisk {
     }
 }
 
-fn build_entry(term: u64, previous: LogPoint, records: &[u8]) -> Entry {
+fn build_entry(term: Term, previous: LogPoint, records: &[u8]) -> Entry {
     let (mut builder, writer) = (EntryBuilder::new(term, previous), WriterId(1));
     builder.push_control(&ControlCommand::OpenWriter { writer, is_exclusive: false });
     builder.push_batch(&Batch { writer, sequence: 1, start: previous.position, records });
@@ -126,7 +126,7 @@ pub(crate) fn open_storage(
 /// Restarts, drops the entries after `kept_count`, and appends one entry for each of `batches`.
 pub(crate) fn run_term(
     disk: &Arc<MemoryDisk>,
-    term: u64,
+    term: Term,
     kept_count: usize,
     batches: &[Vec<u8>],
 ) -> Vec<Entry> {
@@ -136,13 +136,13 @@ pub(crate) fn run_term(
 /// Like [`run_term`]. With `is_committed`, each entry commits before the next one is appended.
 pub(crate) fn write_term(
     disk: &Arc<MemoryDisk>,
-    term: u64,
+    term: Term,
     kept_count: usize,
     batches: &[Vec<u8>],
     is_committed: bool,
 ) -> Vec<Entry> {
     let (storage, recovered) = open_storage(disk).unwrap();
-    let mut writer = storage.start_writer(&recovered, term).unwrap();
+    let mut writer = storage.start_writer(&recovered, term.0).unwrap();
     let mut log = LocalLog::new(LIMITS, recovered);
     log.save_vote(VoteRecord { term, trust: DiskTrust::Proven, ..VoteRecord::default() });
     log.truncate_entries(kept_count as u64);
@@ -189,7 +189,7 @@ proptest! {
         records in vec(any::<u8>(), 1..20),
         changes in vec((any::<Index>(), any::<u8>()), 0..3),
     ) {
-        let (original, mut bytes) = (build_entry(1, LogPoint::default(), &records), Vec::new());
+        let (original, mut bytes) = (build_entry(Term(1), LogPoint::default(), &records), Vec::new());
         original.encode(&mut bytes);
         changes.iter().for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
         update_checksum(&mut bytes);
@@ -207,7 +207,7 @@ proptest! {
     fn truncated_entries_never_reappear(terms in vec((any::<Index>(), generate_batches()), 1..5)) {
         let (disk, mut entries) = (Arc::default(), Vec::new());
         for (term, (kept_count, batches)) in (1..).zip(terms) {
-            entries = run_term(&disk, term, kept_count.index(entries.len() + 1), &batches);
+            entries = run_term(&disk, Term(term), kept_count.index(entries.len() + 1), &batches);
             let (_, recovered) = open_storage(&disk).unwrap();
             prop_assert_eq!(&recovered.entries, &entries);
             prop_assert_eq!(recovered.vote.trust, DiskTrust::Proven);
@@ -221,7 +221,7 @@ proptest! {
         length in any::<Option<Index>>(),
     ) {
         let disk = Arc::<MemoryDisk>::default();
-        let entries = run_term(&disk, 1, 0, &batches);
+        let entries = run_term(&disk, Term(1), 0, &batches);
         let mut files = disk.0.lock().unwrap();
         files.remove(&None);
         let file = *files.keys().nth(file.index(files.len())).unwrap();
@@ -229,7 +229,7 @@ proptest! {
         files.extend(length.map(|length| (file, contents[..length.index(contents.len())].to_vec())));
         drop(files);
         let (_, recovered) = open_storage(&disk).unwrap();
-        prop_assert!(recovered.damage.is_some() || (recovered.entries, recovered.vote.term) == (entries, 1));
+        prop_assert!(recovered.damage.is_some() || (recovered.entries, recovered.vote.term) == (entries, Term(1)));
     }
 
     #[test]
@@ -238,7 +238,7 @@ proptest! {
         (file, offset, bit) in (any::<Index>(), any::<Index>(), 0..8),
     ) {
         let disk = Arc::<MemoryDisk>::default();
-        let entries = run_term(&disk, 1, 0, &batches);
+        let entries = run_term(&disk, Term(1), 0, &batches);
         let mut files = disk.0.lock().unwrap();
         files.remove(&None);
         let file_index = file.index(files.len());
@@ -254,7 +254,7 @@ proptest! {
         flips in vec((any::<Index>(), any::<Index>(), 0..8), 1..12),
     ) {
         let disk = Arc::<MemoryDisk>::default();
-        let entries = run_term(&disk, 1, 0, &batches);
+        let entries = run_term(&disk, Term(1), 0, &batches);
         for (file, offset, bit) in flips {
             let mut files = disk.0.lock().unwrap();
             let file_index = file.index(files.len());
@@ -263,7 +263,7 @@ proptest! {
         let (_, recovered) = open_storage(&disk).unwrap();
         prop_assert!(entries.starts_with(&recovered.entries));
         if recovered.vote.trust == DiskTrust::Proven {
-            prop_assert_eq!((recovered.entries.len(), recovered.vote.term), (entries.len(), 1));
+            prop_assert_eq!((recovered.entries.len(), recovered.vote.term), (entries.len(), Term(1)));
         }
     }
 }
@@ -272,7 +272,7 @@ proptest! {
 fn restarts_and_truncations_use_up_no_space() {
     let disk = Arc::<MemoryDisk>::default();
     for term in 1..=20 {
-        run_term(&disk, term, term as usize / 2, &[vec![1]]);
+        run_term(&disk, Term(term), term as usize / 2, &[vec![1]]);
     }
     assert_eq!(open_storage(&disk).unwrap().1.entries.len(), 11);
     assert_eq!(disk.list_segment_files().unwrap().len(), 2);
@@ -281,7 +281,7 @@ fn restarts_and_truncations_use_up_no_space() {
 #[test]
 fn newer_format_version_is_refused() {
     let disk = Arc::<MemoryDisk>::default();
-    run_term(&disk, 1, 0, &[vec![1]]);
+    run_term(&disk, Term(1), 0, &[vec![1]]);
     if let Some(contents) = disk.0.lock().unwrap().get_mut(&Some(LogFile::Segment(0))) {
         contents[12] = 2;
         update_checksum(&mut contents[..512]);
@@ -293,17 +293,20 @@ fn newer_format_version_is_refused() {
 #[test]
 fn new_epoch_is_applied_to_a_snapshot_that_is_ahead_of_the_log() {
     let mut state = LogState::new(Position(0));
-    state.apply_control(ControlCommand::StartTerm(Position(0), Origin { epoch: 7, term: 1 }));
+    state.apply_control(ControlCommand::StartTerm(
+        Position(0),
+        Origin { epoch: Epoch(7), term: Term(1) },
+    ));
     (state.index, state.horizon) = (100, Position(5000));
-    let included_entry = build_entry(1, LogPoint::default(), b"record");
+    let included_entry = build_entry(Term(1), LogPoint::default(), b"record");
     state.apply_entry(&included_entry);
     assert_eq!(state.index, 100);
 
-    let origin = Origin { epoch: 8, term: 1 + TERMS_PER_EPOCH };
+    let origin = Origin { epoch: Epoch(8), term: Term(1 + TERMS_PER_EPOCH) };
     let mut builder = EntryBuilder::new(origin.term, included_entry.end);
     builder.push_control(&ControlCommand::StartTerm(included_entry.end.position, origin));
     state.apply_entry(&builder.seal_entry());
-    assert_eq!((state.index, state.get_lineage().get_epoch()), (2, 8));
+    assert_eq!((state.index, state.get_lineage().get_epoch()), (2, Epoch(8)));
     assert_eq!(state.horizon, included_entry.end.position);
 }
 
@@ -311,7 +314,7 @@ fn new_epoch_is_applied_to_a_snapshot_that_is_ahead_of_the_log() {
 fn start_on_an_empty_mount_point_does_not_make_the_real_disk_stale() {
     let (disk, mount_point) = (Arc::<MemoryDisk>::default(), Arc::<MemoryDisk>::default());
     for term in 1..=2 {
-        run_term(&disk, term, 0, &[vec![1]]);
+        run_term(&disk, Term(term), 0, &[vec![1]]);
     }
     let (storage, recovered) = open_storage(&mount_point).unwrap();
     storage.start_writer(&recovered, 1).unwrap();

@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use surgepage_format::{PageId, Position};
 
-use crate::DecodeError;
+use crate::{DecodeError, Epoch};
 
 /// The limit on the sum of a condition's `read_pages` and `unchecked_pages`.
 pub const MAX_CONDITION_PAGES: usize = 50_000;
@@ -36,7 +36,7 @@ impl Priority {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Condition {
     /// The epoch that `unchanged_since` belongs to.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The position at which the writer has read the pages.
     pub unchanged_since: Position,
     /// Decides between two transactions that reserve a page.
@@ -52,7 +52,7 @@ pub struct Condition {
 
 impl Condition {
     /// Creates a condition on the written pages only, outside any transaction.
-    pub fn new(epoch: u64, unchanged_since: Position) -> Self {
+    pub fn new(epoch: Epoch, unchanged_since: Position) -> Self {
         Self {
             epoch,
             unchanged_since,
@@ -70,7 +70,7 @@ impl Condition {
 
     pub(crate) fn encode(&self, body: &mut BytesMut) {
         let Priority { first_position, id } = self.priority;
-        for field in [self.epoch, self.unchanged_since.0, first_position.0, id] {
+        for field in [self.epoch.0, self.unchanged_since.0, first_position.0, id] {
             body.put_u64_le(field);
         }
         body.put_u32_le(self.reservation_time.as_micros().try_into().unwrap_or(u32::MAX));
@@ -96,7 +96,14 @@ impl Condition {
         };
         let (read_pages, unchecked_pages) =
             (decode_pages(read_count)?, decode_pages(unchecked_count)?);
-        Ok(Self { epoch, unchanged_since, priority, reservation_time, read_pages, unchecked_pages })
+        Ok(Self {
+            epoch: Epoch(epoch),
+            unchanged_since,
+            priority,
+            reservation_time,
+            read_pages,
+            unchecked_pages,
+        })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The ids of nodes, writers and leases.
+//! The ids of nodes, writers, leases, epochs and terms.
 
 use std::fmt;
 use std::str::FromStr;
@@ -35,6 +35,14 @@ define_id! {
 define_id! {
     /// The id of a lease on an old position.
     LeaseId(u64)
+}
+define_id! {
+    /// The random id of an epoch of the log. See [`lineage`](crate::lineage).
+    Epoch(u64)
+}
+define_id! {
+    /// A Raft term. [`advance_term`](crate::lineage::advance_term) computes a later one.
+    Term(u64)
 }
 
 /// One worker thread of a page server.

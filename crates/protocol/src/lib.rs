@@ -25,5 +25,5 @@ pub mod shard;
 mod version;
 
 pub use error::{DecodeError, ServiceError, UnavailableCause};
-pub use ids::{LeaseId, NodeId, ReplicaId, ServerId, WorkerId, WriterId};
+pub use ids::{Epoch, LeaseId, NodeId, ReplicaId, ServerId, Term, WorkerId, WriterId};
 pub use version::ProtocolVersion;

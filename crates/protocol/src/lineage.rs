@@ -10,13 +10,15 @@ mod term;
 pub use archive::ArchiveLineage;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
+
+use crate::{Epoch, Term};
 pub use term::{advance_term, find_history_id, get_term_sequence};
 
 /// In a request, accepts a worker of any epoch. No epoch has this id.
-pub const ANY_EPOCH: u64 = 0;
+pub const ANY_EPOCH: Epoch = Epoch(0);
 
 /// In the name of an archive's object, stands for a term that its writer did not know.
-const UNKNOWN_TERM: u64 = 0;
+const UNKNOWN_TERM: Term = Term(0);
 
 /// Older terms are forgotten.
 const MAX_TERM_COUNT: usize = 1024;
@@ -25,14 +27,14 @@ const MAX_TERM_COUNT: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Origin {
     /// The id of its epoch.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// Its Raft term.
-    pub term: u64,
+    pub term: Term,
 }
 
 impl Origin {
     /// Returns the key that reads name for the history of this leader. See [`compute_history_key`].
-    pub fn get_history_key(self) -> u64 {
+    pub fn get_history_key(self) -> Epoch {
         compute_history_key(self.epoch, find_history_id(self.term).unwrap_or(0))
     }
 }
@@ -40,8 +42,8 @@ impl Origin {
 /// Returns the value that a read names in place of a bare epoch. It equals `epoch` until an election
 /// without proven disks has drawn a `history_id`, which no cluster with a node of release 0.2.0 does.
 #[inline]
-pub fn compute_history_key(epoch: u64, history_id: u32) -> u64 {
-    epoch ^ u64::from(history_id)
+pub fn compute_history_key(epoch: Epoch, history_id: u32) -> Epoch {
+    Epoch(epoch.0 ^ u64::from(history_id))
 }
 
 /// The epochs of a log, and the origin of each position.
@@ -60,17 +62,17 @@ impl Lineage {
     }
 
     /// Returns the id of the current epoch, or [`ANY_EPOCH`] before the first.
-    pub fn get_epoch(&self) -> u64 {
+    pub fn get_epoch(&self) -> Epoch {
         self.epochs.last().map_or(ANY_EPOCH, |origin| origin.epoch)
     }
 
     /// Returns the id of the epoch that began on empty disks, or [`ANY_EPOCH`] before that.
-    pub fn get_first_epoch(&self) -> u64 {
+    pub fn get_first_epoch(&self) -> Epoch {
         self.epochs.first().map_or(ANY_EPOCH, |origin| origin.epoch)
     }
 
     /// Returns the ids of the epochs, oldest first.
-    pub fn list_epochs(&self) -> impl DoubleEndedIterator<Item = u64> {
+    pub fn list_epochs(&self) -> impl DoubleEndedIterator<Item = Epoch> {
         self.epochs.iter().map(|origin| origin.epoch)
     }
 
@@ -81,13 +83,13 @@ impl Lineage {
 
     /// Returns the history key of the newest leader, or [`ANY_EPOCH`] before the first.
     #[inline]
-    pub fn get_history_key(&self) -> u64 {
+    pub fn get_history_key(&self) -> Epoch {
         self.get_newest_origin().map_or(ANY_EPOCH, Origin::get_history_key)
     }
 
     /// Returns whether `key` is the current epoch, or the history key of one of its known terms.
     #[inline]
-    pub fn includes_history(&self, key: u64) -> bool {
+    pub fn includes_history(&self, key: Epoch) -> bool {
         let (epoch, origins) = (self.get_epoch(), self.terms.iter().rev().map(|term| term.1));
         let mut own_origins = origins.take_while(|origin| origin.epoch == epoch);
         key == epoch || own_origins.any(|origin| origin.get_history_key() == key)
@@ -95,7 +97,7 @@ impl Lineage {
 
     /// Returns whether `epoch` is the current one or an ancestor of it.
     #[inline]
-    pub fn includes_epoch(&self, epoch: u64) -> bool {
+    pub fn includes_epoch(&self, epoch: Epoch) -> bool {
         epoch == ANY_EPOCH || self.epochs.iter().rev().any(|origin| origin.epoch == epoch)
     }
 
@@ -120,14 +122,14 @@ impl Lineage {
     }
 
     /// Returns the start of the oldest known term of an epoch after `epoch`.
-    fn find_epoch_end(&self, epoch: u64) -> Option<Position> {
+    fn find_epoch_end(&self, epoch: Epoch) -> Option<Position> {
         let later_epochs = Vec::from_iter(self.list_epochs().rev().take_while(|id| *id != epoch));
         let later_terms = self.terms.iter().filter(|(_, term)| later_epochs.contains(&term.epoch));
         later_terms.map(|(start, _)| *start).min()
     }
 
     /// Returns whether the leader of `term` can have written this log's entry from `start` to `end`.
-    pub fn allows_entry(&self, start: Position, end: Position, term: u64) -> bool {
+    pub fn allows_entry(&self, start: Position, end: Position, term: Term) -> bool {
         let [last_term, next_term] = [end, Position(end.0.saturating_add(1))]
             .map(|position| self.find_origin(position).map(|origin| origin.term));
         let max_term = if start < end { last_term } else { next_term };
@@ -147,8 +149,8 @@ mod tests {
 
     #[test]
     fn history_is_shared_only_where_the_same_leader_wrote_it() {
-        let [first, lost, recovered] =
-            [(7, 1), (7, 2), (8, 1_000_001)].map(|(epoch, term)| Origin { epoch, term });
+        let [first, lost, recovered] = [(7, 1), (7, 2), (8, 1_000_001)]
+            .map(|(epoch, term)| Origin { epoch: Epoch(epoch), term: Term(term) });
         let mut lineage = Lineage::default();
         lineage.start_term(Position(0), first);
         lineage.start_term(Position(100), recovered);
@@ -156,13 +158,19 @@ mod tests {
         assert!(!lineage.contains_history(Position(101), first));
         assert!(!lineage.contains_history(Position(100), lost));
         assert!(lineage.contains_history(Position(101), recovered));
-        assert_eq!([7, 8, 9].map(|epoch| lineage.includes_epoch(epoch)), [true, true, false]);
+        assert_eq!(
+            [7, 8, 9].map(Epoch).map(|epoch| lineage.includes_epoch(epoch)),
+            [true, true, false]
+        );
     }
 
     #[test]
     fn lineage_includes_only_the_histories_of_its_terms_in_the_current_epoch() {
         let [ended, first, second, lost] = [(7 << 40, 1), (8 << 40, 2), (8 << 40, 3), (8 << 40, 4)]
-            .map(|(epoch, id)| Origin { epoch, term: advance_term(0, id, Some(id as u32)) });
+            .map(|(epoch, id)| Origin {
+                epoch: Epoch(epoch),
+                term: advance_term(Term(0), id, Some(id as u32)),
+            });
         let mut lineage = Lineage::default();
         for (start, origin) in [(0, ended), (10, first), (20, second)] {
             lineage.start_term(Position(start), origin);

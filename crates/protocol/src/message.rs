@@ -9,7 +9,7 @@ use surgepage_format::{PageId, Position};
 
 use crate::condition::Condition;
 use crate::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
-use crate::{DecodeError, WriterId};
+use crate::{DecodeError, Epoch, WriterId};
 
 /// The largest batch of one append.
 pub const MAX_BATCH_BYTES: usize = 20 << 20;
@@ -129,7 +129,7 @@ pub struct GetPages<'a> {
     pub position: Position,
     /// The [history key](crate::lineage::compute_history_key) or the bare epoch of the log that
     /// `position` belongs to, or [`crate::lineage::ANY_EPOCH`].
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// How long to wait for `position`, at most the cluster's `position_wait_timeout`. It is
     /// encoded as `u32` microseconds, saturating.
     pub wait_timeout: Duration,
@@ -147,7 +147,7 @@ impl<'a> GetPages<'a> {
     pub fn encode_as(&self, kind: FrameKind, output: &mut BytesMut, request_id: u64) {
         encode_frame(output, kind, request_id, WHOLE_REQUEST, |body| {
             body.put_u64_le(self.position.0);
-            body.put_u64_le(self.epoch);
+            body.put_u64_le(self.epoch.0);
             body.put_u32_le(self.wait_timeout.as_micros().try_into().unwrap_or(u32::MAX));
             body.put_slice(self.page_ids.as_flattened());
         });
@@ -166,6 +166,6 @@ impl<'a> GetPages<'a> {
                 PageId::ENCODED_BYTES
             )));
         }
-        Ok(Self { position, epoch, wait_timeout, page_ids })
+        Ok(Self { position, epoch: Epoch(epoch), wait_timeout, page_ids })
     }
 }

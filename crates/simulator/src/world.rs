@@ -12,6 +12,7 @@ use bytes::Bytes;
 use surgepage_config::ClusterConfig;
 use surgepage_format::mix_bits;
 use surgepage_log::{EntryRead, Reply, Request, RequestToken};
+use surgepage_protocol::Epoch;
 use surgepage_protocol::frame::Frame;
 use surgepage_worker::{LogCommand, LogEvent};
 
@@ -53,7 +54,7 @@ pub enum ReplicaEvent {
     Write,
     Read(EntryRead),
     /// A message with its sender's epoch.
-    Message(u64, Bytes),
+    Message(Epoch, Bytes),
     /// Data has arrived on a subscriber's connection.
     StreamData,
     Disconnect(usize),

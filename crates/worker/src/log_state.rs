@@ -6,6 +6,7 @@
 use std::time::Instant;
 
 use surgepage_format::Position;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::progress::ProgressReply;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -53,7 +54,7 @@ impl LogState {
         }
     }
 
-    pub fn get_lookahead_scope(&self) -> (u64, u64) {
+    pub fn get_lookahead_scope(&self) -> (u64, Epoch) {
         (self.subscription_generation, self.lineage.get_epoch())
     }
 

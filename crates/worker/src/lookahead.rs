@@ -5,6 +5,7 @@
 //! `journal/design/store/read-isolation.md`.
 
 use surgepage_format::{FileId, PageId, Position, mix_bits};
+use surgepage_protocol::Epoch;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::records::{Change, RecordsFrame, decode_entry};
 
@@ -18,14 +19,14 @@ const ALL_BLOCKS: u64 = 1 << 32;
 /// Invariant: the filter has every change after the received position and up to `end`.
 pub(crate) struct Lookahead {
     /// The subscription generation and the log epoch. The invariant holds in no other.
-    pub scope: (u64, u64),
+    pub scope: (u64, Epoch),
     pub end: Position,
     /// A Bloom filter that keeps the bits of each key in one word.
     filter_words: Vec<u64>,
 }
 
 impl Lookahead {
-    pub fn new(scope: (u64, u64), received: Position) -> Self {
+    pub fn new(scope: (u64, Epoch), received: Position) -> Self {
         Self { scope, end: received, filter_words: vec![0; FILTER_WORD_COUNT] }
     }
 
@@ -93,7 +94,7 @@ mod tests {
 
     #[test]
     fn filter_has_every_page_of_a_large_batch_and_few_others() {
-        let (mut lookahead, mut entries) = (Lookahead::new((0, 0), Position(0)), Vec::new());
+        let (mut lookahead, mut entries) = (Lookahead::new((0, Epoch(0)), Position(0)), Vec::new());
         for block in 0..600_000 {
             encode_record_entry(&mut entries, PageId::new(1, block), Position(1), &[]);
         }
@@ -111,7 +112,7 @@ mod tests {
 
     #[test]
     fn end_stays_before_a_frame_whose_pages_are_unknown() {
-        let mut lookahead = Lookahead::new((0, 0), Position(0));
+        let mut lookahead = Lookahead::new((0, Epoch(0)), Position(0));
         assert!(!add_entries(&mut lookahead, 1, &[]));
         assert!(!add_entries(&mut lookahead, 0, &encode_truncation(3, 4)));
         assert!(!add_entries(&mut lookahead, 0, &[0; 7]));

@@ -15,7 +15,7 @@ use surgepage_protocol::control::progress::{ProgressReply, ReportProgress};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::shard::{ShardId, ShardSet};
-use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
+use surgepage_protocol::{Epoch, ReplicaId, ServiceError, WorkerId};
 
 /// An effect that the caller performs.
 #[derive(Debug)]
@@ -68,7 +68,7 @@ pub enum Call {
     /// Sends `request` to `peer`, for [`CallReply::PageList`].
     ListPages { peer: WorkerId, request: ListPages },
     /// Asks `peer` for the intervals `ids` in log `epoch`, for [`CallReply::Intervals`].
-    CopyIntervals { peer: WorkerId, ids: Vec<IntervalId>, epoch: u64 },
+    CopyIntervals { peer: WorkerId, ids: Vec<IntervalId>, epoch: Epoch },
     /// Asks a worker for its [`CallReply::PeerLoad`].
     GetPeerLoad(WorkerId),
     /// Asks for the positions of this cluster's log that a load from the archive can start at, for
@@ -88,7 +88,7 @@ pub enum Call {
     ReadHistories { shard: ShardId, first_page: PageId, end: Option<Position> },
     /// Reconstructs the history of `page_ids` in log `epoch`, for [`CallReply::ReconstructedPages`].
     /// It may extend `range` to a later received position of the worker.
-    ReconstructPages { page_ids: Vec<PageId>, range: RangeInclusive<Position>, epoch: u64 },
+    ReconstructPages { page_ids: Vec<PageId>, range: RangeInclusive<Position>, epoch: Epoch },
 }
 
 /// Defines [`CallReply`], and the conversion to each variant's value.

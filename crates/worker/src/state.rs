@@ -7,7 +7,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{MemoryHeadroom, Resource};
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage, Origin};
-use surgepage_protocol::{ServiceError, WorkerId};
+use surgepage_protocol::{Epoch, ServiceError, WorkerId};
 use surgepage_store::Store;
 
 use crate::assignment::Assignment;
@@ -136,7 +136,7 @@ impl SharedState {
     /// lost ones. `epoch` is a history key or a bare epoch. An ended epoch may differ from this log
     /// even before its end, since a forced recovery keeps entries that a later leader had replaced.
     #[inline]
-    pub fn check_epoch(&self, epoch: u64) -> Result<(), ServiceError> {
+    pub fn check_epoch(&self, epoch: Epoch) -> Result<(), ServiceError> {
         let reason = if self.log.lineage.includes_history(epoch) || epoch == ANY_EPOCH {
             return Ok(());
         } else if self.log.lineage.includes_epoch(epoch) {

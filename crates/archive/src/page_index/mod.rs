@@ -18,6 +18,7 @@ mod sorted_log;
 use object_store::path::Path;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::Origin;
+use surgepage_protocol::{Epoch, Term};
 
 pub use self::build::{IndexOptions, IndexWriter};
 pub(crate) use self::cursor::Cursor;
@@ -52,7 +53,9 @@ impl LogObject for RunName {
 impl RunName {
     fn from_path(path: &Path) -> Option<Self> {
         let ([end, start, id, segment_end], origin) = match parse_name_fields::<6>(path) {
-            Some([fields @ .., epoch, term]) => (fields, Some(Origin { epoch, term })),
+            Some([fields @ .., epoch, term]) => {
+                (fields, Some(Origin { epoch: Epoch(epoch), term: Term(term) }))
+            }
             None => (parse_name_fields(path)?, None),
         };
         let range = SegmentRange { end: Position(end), start: Position(start) };

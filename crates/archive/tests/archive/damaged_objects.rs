@@ -9,6 +9,7 @@ use surgepage_archive::Archive;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_protocol::{Epoch, Term};
 
 use crate::fixture::{Fixture, RECORD_COUNT, SHARD_COUNT, assert_error};
 use crate::pages::{expire_log, fill_archive};
@@ -147,9 +148,9 @@ async fn damaged_owner_stops_a_running_log_only_after_a_forced_recovery() -> Res
     let directory = fixture.directory.path().join("archive/owners");
     fs::create_dir(&directory)?;
     fs::write(directory.join("0000000000000001"), "damaged")?;
-    log.start_term(fixture.get_position(0), Origin { epoch: 7, term: 1 });
-    assert_eq!(fixture.archive.compute_lineage_for(&log).await?.get_epoch(), 7);
-    log.start_term(fixture.get_position(10), Origin { epoch: 8, term: 2 });
+    log.start_term(fixture.get_position(0), Origin { epoch: Epoch(7), term: Term(1) });
+    assert_eq!(fixture.archive.compute_lineage_for(&log).await?.get_epoch(), Epoch(7));
+    log.start_term(fixture.get_position(10), Origin { epoch: Epoch(8), term: Term(2) });
     assert_error(fixture.archive.compute_lineage_for(&log).await, "owners/0000000000000001");
     Ok(())
 }

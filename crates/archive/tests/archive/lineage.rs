@@ -8,12 +8,13 @@ use surgepage_archive::{Archive, LogUploader, SegmentBuilder, SegmentStamp, Snap
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardId;
+use surgepage_protocol::{Epoch, Term};
 
 use crate::fixture::{Fixture, SHARD_COUNT};
 use crate::pages::expire_log;
 
-const LOST_ORIGIN: Origin = Origin { epoch: 7, term: 1 };
-const NEW_ORIGIN: Origin = Origin { epoch: 8, term: 1_000_001 };
+const LOST_ORIGIN: Origin = Origin { epoch: Epoch(7), term: Term(1) };
+const NEW_ORIGIN: Origin = Origin { epoch: Epoch(8), term: Term(1_000_001) };
 
 /// Makes the log with `terms` the owner, through a handle of its own, and returns its lineage.
 async fn change_owner(fixture: &Fixture, terms: &[(Position, Origin)]) -> Result<Lineage> {

@@ -8,12 +8,15 @@ use surgepage_archive::{Archive, ArchiveError, LogChecksums, LogUploader};
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::{Epoch, Term};
 
 use crate::fixture::{Fixture, assert_error};
 
 fn build_lineage(epochs: &[u64]) -> Lineage {
     let mut lineage = Lineage::default();
-    epochs.iter().for_each(|&epoch| lineage.start_term(Position(0), Origin { epoch, term: 1 }));
+    epochs.iter().for_each(|&epoch| {
+        lineage.start_term(Position(0), Origin { epoch: Epoch(epoch), term: Term(1) })
+    });
     lineage
 }
 
@@ -41,7 +44,7 @@ async fn ownership_passes_only_to_a_later_epoch_of_the_same_log() -> Result<()> 
     for epochs in [&[7][..], &[7, 9], &[9]] {
         assert_error(claim(epochs).await, "belongs to another log, of epoch 8");
     }
-    assert_eq!(fixture.archive.read_owner_epoch().await?, 8);
+    assert_eq!(fixture.archive.read_owner_epoch().await?, Epoch(8));
     Ok(())
 }
 

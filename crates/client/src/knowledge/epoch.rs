@@ -12,6 +12,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::discovery::EPOCH_LEASE;
 use surgepage_protocol::lineage::ANY_EPOCH;
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use crate::ClientError;
 
 /// Returns the epoch and history id that a majority of `votes` names. A replica without a log or without an
 /// answer has [`ANY_EPOCH`]. A minority proves nothing: a new log may have replaced the others.
-pub(crate) fn find_majority_epoch(votes: &[(u64, u32)]) -> Option<(u64, u32)> {
+pub(crate) fn find_majority_epoch(votes: &[(Epoch, u32)]) -> Option<(Epoch, u32)> {
     votes.iter().copied().find(|vote| {
         vote.0 != ANY_EPOCH && 2 * votes.iter().filter(|other| *other == vote).count() > votes.len()
     })
@@ -48,27 +49,27 @@ struct Evidence {
     /// Whether the first evidence sets `accepted_epoch`.
     keeps_first_epoch: bool,
     /// The epochs that [`EpochLease::accept_epoch`] has left, whose replies may still arrive.
-    ended_epochs: Vec<u64>,
+    ended_epochs: Vec<Epoch>,
 }
 
 impl EpochLease {
     pub fn new(now: Instant) -> Self {
         Self {
-            epoch: ANY_EPOCH.into(),
+            epoch: ANY_EPOCH.0.into(),
             history_id: 0.into(),
             base_time: now,
             expiry_micros: 0.into(),
             evidence: Evidence { time: now, keeps_first_epoch: true, ended_epochs: Vec::new() }
                 .into(),
-            accepted_epoch: ANY_EPOCH.into(),
+            accepted_epoch: ANY_EPOCH.0.into(),
             is_pinned: false.into(),
         }
     }
 
     /// Returns the epoch to name in a request.
     #[inline]
-    pub fn get_epoch(&self) -> u64 {
-        self.get_accepted_epoch().unwrap_or_else(|| self.epoch.load(Acquire))
+    pub fn get_epoch(&self) -> Epoch {
+        self.get_accepted_epoch().unwrap_or_else(|| Epoch(self.epoch.load(Acquire)))
     }
 
     /// Returns the history id to name with [`Self::get_epoch`]. While the epoch changes, the two may
@@ -80,8 +81,8 @@ impl EpochLease {
 
     /// Returns the only epoch in which calls succeed, if there is one.
     #[inline]
-    pub fn get_accepted_epoch(&self) -> Option<u64> {
-        Some(self.accepted_epoch.load(Acquire)).filter(|epoch| *epoch != ANY_EPOCH)
+    pub fn get_accepted_epoch(&self) -> Option<Epoch> {
+        Some(Epoch(self.accepted_epoch.load(Acquire))).filter(|epoch| *epoch != ANY_EPOCH)
     }
 
     /// Returns whether a read that began at `start_time` may use [`Self::get_epoch`].
@@ -93,7 +94,7 @@ impl EpochLease {
     }
 
     /// Takes the epoch that the replicas confirmed in answer to requests sent at `request_time`.
-    pub fn confirm_epoch(&self, (epoch, history_id): (u64, u32), request_time: Instant) {
+    pub fn confirm_epoch(&self, (epoch, history_id): (Epoch, u32), request_time: Instant) {
         let mut evidence = self.evidence.lock().expect("no holder panics");
         if request_time >= evidence.time && epoch != ANY_EPOCH {
             evidence.time = request_time;
@@ -106,7 +107,7 @@ impl EpochLease {
 
     /// Takes the epoch of a leader's reply, which may have been under way for any time. It fails
     /// unless calls succeed in that epoch.
-    pub fn observe_epoch(&self, epoch: u64, now: Instant) -> Result<(), ClientError> {
+    pub fn observe_epoch(&self, epoch: Epoch, now: Instant) -> Result<(), ClientError> {
         let mut evidence = self.evidence.lock().expect("no holder panics");
         if evidence.ended_epochs.contains(&epoch) {
             return compare_epochs(Some(epoch), self.get_epoch());
@@ -116,46 +117,46 @@ impl EpochLease {
     }
 
     /// Like [`Self::observe_epoch`], but first makes `epoch` the accepted one.
-    pub fn accept_epoch(&self, epoch: u64, now: Instant) {
+    pub fn accept_epoch(&self, epoch: Epoch, now: Instant) {
         let mut evidence = self.evidence.lock().expect("no holder panics");
         self.record_reply(&mut evidence, epoch, now);
         if let Some(previous) = self.get_accepted_epoch() {
             evidence.ended_epochs.push(previous);
             evidence.ended_epochs.retain(|ended| *ended != epoch);
-            self.accepted_epoch.store(epoch, Release);
+            self.accepted_epoch.store(epoch.0, Release);
         }
     }
 
-    fn record_reply(&self, evidence: &mut Evidence, epoch: u64, now: Instant) {
-        if self.epoch.load(Acquire) != epoch {
+    fn record_reply(&self, evidence: &mut Evidence, epoch: Epoch, now: Instant) {
+        if Epoch(self.epoch.load(Acquire)) != epoch {
             evidence.time = now.max(evidence.time);
             self.expiry_micros.store(0, Release);
         }
         self.store_epoch(evidence, epoch);
     }
 
-    fn store_epoch(&self, evidence: &Evidence, epoch: u64) {
-        self.epoch.store(epoch, Release);
+    fn store_epoch(&self, evidence: &Evidence, epoch: Epoch) {
+        self.epoch.store(epoch.0, Release);
         if evidence.keeps_first_epoch {
-            let _ = self.accepted_epoch.compare_exchange(ANY_EPOCH, epoch, AcqRel, Acquire);
+            let _ = self.accepted_epoch.compare_exchange(ANY_EPOCH.0, epoch.0, AcqRel, Acquire);
         }
     }
 
     /// Takes the epoch of a replica that may be behind, unless one is known.
-    pub fn initialize_epoch(&self, epoch: u64) {
-        let _ = self.epoch.compare_exchange(ANY_EPOCH, epoch, Release, Acquire);
+    pub fn initialize_epoch(&self, epoch: Epoch) {
+        let _ = self.epoch.compare_exchange(ANY_EPOCH.0, epoch.0, Release, Acquire);
     }
 
     pub fn follow_epochs(&self) {
         let mut evidence = self.evidence.lock().expect("no holder panics");
         (evidence.keeps_first_epoch, evidence.ended_epochs) = (false, Vec::new());
         self.is_pinned.store(false, Release);
-        self.accepted_epoch.store(ANY_EPOCH, Release);
+        self.accepted_epoch.store(ANY_EPOCH.0, Release);
     }
 
     pub fn pin_epoch(&self) {
         let _evidence = self.evidence.lock().expect("no holder panics");
-        self.accepted_epoch.store(self.get_epoch(), Release);
+        self.accepted_epoch.store(self.get_epoch().0, Release);
         self.is_pinned.store(true, Release);
     }
 
@@ -173,13 +174,16 @@ impl EpochLease {
     /// Fails if the log has left `call_epoch`, the accepted epoch at the start of a call. That call's
     /// arguments stay those of the old log, even if another thread has accepted the new one.
     #[inline]
-    pub fn check_call_epoch(&self, call_epoch: Option<u64>) -> Result<(), ClientError> {
-        compare_epochs(call_epoch.or_else(|| self.get_accepted_epoch()), self.epoch.load(Acquire))
+    pub fn check_call_epoch(&self, call_epoch: Option<Epoch>) -> Result<(), ClientError> {
+        compare_epochs(
+            call_epoch.or_else(|| self.get_accepted_epoch()),
+            Epoch(self.epoch.load(Acquire)),
+        )
     }
 }
 
 #[inline]
-fn compare_epochs(expected_epoch: Option<u64>, current_epoch: u64) -> Result<(), ClientError> {
+fn compare_epochs(expected_epoch: Option<Epoch>, current_epoch: Epoch) -> Result<(), ClientError> {
     match expected_epoch {
         Some(pinned_epoch) if pinned_epoch != current_epoch => {
             Err(ClientError::EpochEnded { pinned_epoch, current_epoch })
@@ -194,18 +198,19 @@ mod tests {
 
     #[test]
     fn only_a_majority_confirms_an_epoch() {
+        let (old, new) = (Epoch(7), Epoch(8));
         for (votes, expected_epoch) in [
-            ([8, 8, 7], Some(8)),
-            ([ANY_EPOCH, 7, 7], Some(7)),
-            ([7, ANY_EPOCH, ANY_EPOCH], None),
-            ([7, 8, ANY_EPOCH], None),
+            ([new, new, old], Some(new)),
+            ([ANY_EPOCH, old, old], Some(old)),
+            ([old, ANY_EPOCH, ANY_EPOCH], None),
+            ([old, new, ANY_EPOCH], None),
             ([ANY_EPOCH; 3], None),
         ] {
             let majority = find_majority_epoch(&votes.map(|epoch| (epoch, 0)));
             assert_eq!(majority, expected_epoch.map(|epoch| (epoch, 0)), "{votes:?}");
         }
-        assert_eq!(find_majority_epoch(&[(7, 1), (7, 2), (ANY_EPOCH, 0)]), None);
-        assert_eq!(find_majority_epoch(&[(7, 1), (7, 2), (7, 2)]), Some((7, 2)));
+        assert_eq!(find_majority_epoch(&[(old, 1), (old, 2), (ANY_EPOCH, 0)]), None);
+        assert_eq!(find_majority_epoch(&[(old, 1), (old, 2), (old, 2)]), Some((old, 2)));
     }
 
     #[test]
@@ -213,24 +218,25 @@ mod tests {
         let start_time = Instant::now();
         let lease = EpochLease::new(start_time);
         lease.follow_epochs();
-        lease.confirm_epoch((7, 0), start_time);
+        lease.confirm_epoch((Epoch(7), 0), start_time);
         assert!(lease.is_valid_at(start_time) && !lease.is_valid_at(start_time + EPOCH_LEASE));
-        lease.observe_epoch(8, start_time + EPOCH_LEASE / 2).unwrap();
-        lease.confirm_epoch((7, 0), start_time + EPOCH_LEASE / 4);
-        assert_eq!((lease.get_epoch(), lease.is_valid_at(start_time)), (8, false));
+        lease.observe_epoch(Epoch(8), start_time + EPOCH_LEASE / 2).unwrap();
+        lease.confirm_epoch((Epoch(7), 0), start_time + EPOCH_LEASE / 4);
+        assert_eq!((lease.get_epoch(), lease.is_valid_at(start_time)), (Epoch(8), false));
     }
 
     #[test]
     fn late_reply_of_an_ended_epoch_fails_only_its_own_call() {
         let now = Instant::now();
         let lease = EpochLease::new(now);
-        lease.initialize_epoch(6);
-        lease.observe_epoch(7, now).unwrap();
-        let expected = Err(ClientError::EpochEnded { pinned_epoch: 7, current_epoch: 8 });
-        assert_eq!(lease.observe_epoch(8, now), expected);
-        lease.accept_epoch(8, now);
-        assert_eq!(lease.observe_epoch(7, now), expected);
-        assert_eq!(lease.check_call_epoch(Some(7)), expected);
-        assert_eq!((lease.check_pin(), lease.get_epoch()), (Ok(()), 8));
+        lease.initialize_epoch(Epoch(6));
+        lease.observe_epoch(Epoch(7), now).unwrap();
+        let expected =
+            Err(ClientError::EpochEnded { pinned_epoch: Epoch(7), current_epoch: Epoch(8) });
+        assert_eq!(lease.observe_epoch(Epoch(8), now), expected);
+        lease.accept_epoch(Epoch(8), now);
+        assert_eq!(lease.observe_epoch(Epoch(7), now), expected);
+        assert_eq!(lease.check_call_epoch(Some(Epoch(7))), expected);
+        assert_eq!((lease.check_pin(), lease.get_epoch()), (Ok(()), Epoch(8)));
     }
 }

@@ -15,12 +15,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::backoff::Backoff;
 use surgepage_protocol::control::log::GetSavedPosition;
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::lineage::{ANY_EPOCH, compute_history_key};
 use surgepage_protocol::message::MAX_PAGES_PER_REQUEST;
+use surgepage_protocol::{Epoch, ServiceError};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::admission::QueueEntry;
@@ -169,7 +169,7 @@ impl<'a> Read<'a> {
             timeout: options.timeout.unwrap_or(client.timeout).min(Client::MAX_TIMEOUT),
             page_count,
             request_kind: FrameKind::GetPages,
-            epoch: ANY_EPOCH.into(),
+            epoch: ANY_EPOCH.0.into(),
             has_mixed_epochs: false.into(),
             has_read_archive: false.into(),
         }
@@ -193,10 +193,10 @@ impl<'a> Read<'a> {
     }
 
     /// Returns the history key for the next requests, and records whether its epoch has changed.
-    fn select_epoch(&self) -> u64 {
+    fn select_epoch(&self) -> Epoch {
         let lease = &self.client.shared.log_service.knowledge.epoch;
         let epoch = lease.get_epoch();
-        if ![ANY_EPOCH, epoch].contains(&self.epoch.swap(epoch, Relaxed)) {
+        if ![ANY_EPOCH, epoch].contains(&Epoch(self.epoch.swap(epoch.0, Relaxed))) {
             self.has_mixed_epochs.store(true, Relaxed);
         }
         compute_history_key(epoch, lease.get_history_id())

@@ -7,9 +7,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::DecodeError;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::GetPages;
+use surgepage_protocol::{DecodeError, Epoch};
 use tokio::time::{Instant, sleep_until};
 
 use super::probe::watch_probe;
@@ -22,7 +22,7 @@ pub(super) struct RoundDriver<'a> {
     pub client: &'a Client,
     pub routes: &'a Routes,
     pub position: Position,
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub request_kind: FrameKind,
     /// How long each worker may wait for `position`.
     pub wait_timeout: Duration,

@@ -4,9 +4,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use surgepage_format::Position;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::condition::{Condition, MAX_CONDITION_PAGES, Priority};
 use surgepage_protocol::control::log::{GetSavedPosition, SavedPosition};
+use surgepage_protocol::{Epoch, ServiceError};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Accesses, Attempt, Transaction};
@@ -72,7 +72,7 @@ enum Snapshot {
 
 struct OpenAttempt {
     transaction: Transaction,
-    epoch: u64,
+    epoch: Epoch,
     is_current: bool,
     start_time: Instant,
 }

@@ -10,10 +10,12 @@ use surgepage_protocol::frame::WHOLE_REQUEST;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_protocol::{Epoch, Term};
 
 use crate::{MockCluster, Request};
 
-const EPOCH_ENDED: ClientError = ClientError::EpochEnded { pinned_epoch: 1, current_epoch: 2 };
+const EPOCH_ENDED: ClientError =
+    ClientError::EpochEnded { pinned_epoch: Epoch(1), current_epoch: Epoch(2) };
 
 /// Returns a handler whose epoch 1 ends after one page. A page's bytes are its epoch and position.
 fn create_read_handler(cluster: &MockCluster) -> impl FnMut(Request) + use<> {
@@ -22,8 +24,8 @@ fn create_read_handler(cluster: &MockCluster) -> impl FnMut(Request) + use<> {
         let message = GetPages::decode(&request.frame.body).unwrap();
         let epoch = &mut shard_map.lock().unwrap().epoch;
         for index in 0..message.page_ids.len() as u16 {
-            if std::mem::replace(epoch, 2) == message.epoch {
-                let page = [message.epoch as u8, message.position.0 as u8].repeat(PAGE_SIZE / 2);
+            if std::mem::replace(epoch, Epoch(2)) == message.epoch {
+                let page = [message.epoch.0 as u8, message.position.0 as u8].repeat(PAGE_SIZE / 2);
                 request.send_body(index, &page);
             } else {
                 request.send_error(index, ServiceError::unavailable("the epoch differs"));
@@ -53,7 +55,7 @@ async fn pinned_lease_call_fails_if_the_next_epoch_answers_it() {
         let (client, shard_map) = (cluster.client.clone(), cluster.shard_map.clone());
         client.pin_epoch().await.unwrap();
         let handle_request = |Request { frame, sender, .. }| {
-            shard_map.lock().unwrap().epoch = 2;
+            shard_map.lock().unwrap().epoch = Epoch(2);
             sender.send(|output| match is_renewal {
                 true => AcquireLease::encode_reply(output, frame.request_id, &Ok(LeaseId(1))),
                 false => ReleaseLease::encode_reply(output, frame.request_id, &Ok(())),
@@ -75,7 +77,7 @@ async fn pinned_writer_does_not_close_successfully_in_the_next_epoch() {
     let cluster = MockCluster::start().await;
     cluster.client.pin_epoch().await.unwrap();
     let writer = cluster.client.open_writer().await.unwrap();
-    cluster.shard_map.lock().unwrap().epoch = 2;
+    cluster.shard_map.lock().unwrap().epoch = Epoch(2);
     assert_eq!(writer.close().await, Err(EPOCH_ENDED));
 }
 
@@ -87,11 +89,11 @@ async fn pinned_subscription_fails_if_its_connection_enters_the_next_epoch() {
     let mut subscription = cluster.client.subscribe(Position(0));
     let handle_request = |request: Request| {
         let (request_id, mut lineage) = (request.frame.request_id, Lineage::default());
-        if std::mem::replace(&mut shard_map.lock().unwrap().epoch, 2) == 2 {
+        if std::mem::replace(&mut shard_map.lock().unwrap().epoch, Epoch(2)) == Epoch(2) {
             return request.send_error(WHOLE_REQUEST, ServiceError::unavailable("it is starting"));
         }
         for epoch in [1, 2] {
-            lineage.start_term(Position(0), Origin { epoch, term: epoch });
+            lineage.start_term(Position(0), Origin { epoch: Epoch(epoch), term: Term(epoch) });
             let reply = Ok(lineage.clone());
             request.sender.send(|output| Subscribe::encode_reply(output, request_id, &reply));
         }
@@ -141,7 +143,7 @@ async fn client_fails_in_the_next_epoch_until_the_program_accepts_it() {
 async fn first_writer_of_the_next_epoch_is_refused() {
     let cluster = MockCluster::start().await;
     cluster.client.get_saved_position().await.unwrap();
-    cluster.shard_map.lock().unwrap().epoch = 2;
+    cluster.shard_map.lock().unwrap().epoch = Epoch(2);
     assert_eq!(cluster.client.open_writer().await.err(), Some(EPOCH_ENDED));
 }
 
@@ -152,7 +154,7 @@ async fn read_in_flight_fails_although_another_task_accepts_the_next_epoch() {
     client.open_connections().await.unwrap();
     let mut read = Box::pin(client.get_page(PageId::new(1, 0), Position(100)));
     assert!((&mut read).now_or_never().is_none());
-    cluster.shard_map.lock().unwrap().epoch = 2;
+    cluster.shard_map.lock().unwrap().epoch = Epoch(2);
     client.accept_epoch().await.unwrap();
     assert_eq!(cluster.run_with(read, handle_request).await, Err(EPOCH_ENDED));
 }

@@ -6,6 +6,7 @@ use surgepage_client::{LeaseId, Position, ServiceError};
 use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::control::log::AcquireLease;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
+use surgepage_protocol::{Epoch, Term};
 
 use crate::{MockCluster, Request};
 
@@ -14,7 +15,7 @@ async fn renewal_names_a_version_that_the_leader_stated_during_its_call() {
     let mut cluster = MockCluster::start().await;
     let client = cluster.client.clone();
     for change_count in 0..2 {
-        let current_version = ChangeVersion { epoch: 1, term: 1, change_count };
+        let current_version = ChangeVersion { epoch: Epoch(1), term: Term(1), change_count };
         let mut versions = Vec::new();
         let handle_request = |Request { frame, sender, .. }| {
             let version = frame.parse_json::<ControlCall>().unwrap().change_version.unwrap();

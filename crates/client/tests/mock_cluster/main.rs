@@ -21,7 +21,7 @@ use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, encode_error};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{NodeId, ServerId, WorkerId};
+use surgepage_protocol::{Epoch, NodeId, ServerId, WorkerId};
 use surgepage_transport::{Connection, FrameSender, Listener};
 use tokio::sync::mpsc;
 
@@ -99,7 +99,7 @@ impl MockCluster {
             });
         }
         *shard_map.lock().unwrap() =
-            ShardMap { epoch: 1, ..surgepage_placement::build_initial_map(&config) };
+            ShardMap { epoch: Epoch(1), ..surgepage_placement::build_initial_map(&config) };
         let cluster = Self {
             client: Client::new(&config).unwrap().with_timeout(TIMEOUT),
             shard_map,
@@ -180,7 +180,8 @@ async fn serve_connection(
                 GetShardMapVersion::encode_reply(output, id, &Ok(map.version))
             }
             GetSavedPosition::METHOD => {
-                let saved = SavedPosition { position: Position(100 * map.epoch), epoch: map.epoch };
+                let saved =
+                    SavedPosition { position: Position(100 * map.epoch.0), epoch: map.epoch };
                 GetSavedPosition::encode_reply(output, id, &Ok(saved))
             }
             CloseWriter::METHOD => CloseWriter::encode_reply(output, id, &Ok(())),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use surgepage_client::{Position, ServiceError};
+use surgepage_protocol::Term;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::WHOLE_REQUEST;
@@ -167,7 +168,7 @@ async fn later_lineage_never_changes_the_origin_of_records_that_were_read() {
         }
         // The second term starts inside the first frame.
         for (term, term_start, start) in [(1, Position(0), Position(0)), (2, Position(50), SAVED)] {
-            lineage.start_term(term_start, Origin { epoch, term });
+            lineage.start_term(term_start, Origin { epoch, term: Term(term) });
             let end = start + SAVED.0;
             let header = RecordsHeader { start, end, saved: end, ..Default::default() };
             request.sender.send(|output| {

@@ -222,7 +222,7 @@ async fn run_load(
             if last.leader == Some(last.id) { "leader" } else { "follower" },
             (last.process.cpu_seconds - initial.process.cpu_seconds) / seconds,
             last.process.peak_memory_bytes / 1_000_000,
-            last.term - initial.term
+            last.term.0 - initial.term.0
         );
     }
     println!("writers and subscribers: {:.2} cores", cpu_seconds / seconds);

@@ -7,9 +7,9 @@ use surgepage_format::Position;
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{ReadError, ReadStart};
 use surgepage_log::{ArchiveEvent, OTHER_OWNER_CAUSE, Replica};
-use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
+use surgepage_protocol::{Epoch, ProtocolVersion};
 use tokio::time::sleep;
 
 use super::health::report_event;
@@ -59,7 +59,7 @@ pub(super) enum UploadError {
 pub(super) struct OwnedArchive<'a> {
     handle: &'a LogHandle,
     /// The epoch whose log is compared with the archive.
-    epoch: u64,
+    epoch: Epoch,
     /// Whether that epoch is recorded as the owner. No upload precedes that.
     pub is_owner: bool,
     pub archive: Archive,
@@ -253,7 +253,10 @@ impl<'a> OwnedArchive<'a> {
 }
 
 /// Reports the archive's owner to the replica, and returns it if it is an epoch of this log or none.
-pub(super) async fn check_owner(handle: &LogHandle, archive: &Archive) -> Result<u64, UploadError> {
+pub(super) async fn check_owner(
+    handle: &LogHandle,
+    archive: &Archive,
+) -> Result<Epoch, UploadError> {
     let owner_epoch = archive.read_owner_epoch().await?;
     report_event(handle, ArchiveEvent::Owner(owner_epoch));
     let is_known = get_lineage(handle).includes_epoch(owner_epoch);

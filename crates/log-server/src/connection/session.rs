@@ -6,7 +6,7 @@ use surgepage_log::{Message, Replica, Request};
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error};
 use surgepage_protocol::message::Append;
-use surgepage_protocol::{NodeId, ProtocolVersion, ReplicaId, ServiceError};
+use surgepage_protocol::{Epoch, NodeId, ProtocolVersion, ReplicaId, ServiceError};
 use surgepage_transport::{Connection, FrameSender, NodeAuthorizer};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -52,7 +52,7 @@ impl Session {
                 self.node_version_check.clone()?;
                 let message = Message::decode(frame.body)?;
                 self.authorizer.authorize_node(NodeId::LogReplica(message.sender))?;
-                self.handle_message(frame.request_id, message)
+                self.handle_message(Epoch(frame.request_id), message)
             }
             FrameKind::Control => {
                 let call = frame.parse_json()?;
@@ -101,7 +101,7 @@ impl Session {
         )))
     }
 
-    fn handle_message(&mut self, peer_epoch: u64, message: Message) {
+    fn handle_message(&mut self, peer_epoch: Epoch, message: Message) {
         let (peer, _) = *self.peer.insert((message.sender, message.incarnation));
         let result = self.subscriptions.handle.step_replica(|Driver { replica, .. }| {
             replica.admit_peer_epoch(peer_epoch, &message).then(|| replica.handle_message(message))

@@ -116,7 +116,7 @@ impl SubscriptionSession {
             control: guard.control.clone(),
             request_id,
             epoch,
-            term: term.into(),
+            term: term.0.into(),
             sent_bytes: self.is_multiplexed.then_some(0),
             has_advanced: false,
             is_live: false,

@@ -7,13 +7,13 @@ use std::time::Instant;
 
 use bytes::BytesMut;
 use surgepage_log::fanout::FrameTarget;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::control::multiplexing::WINDOW_BYTES;
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
 use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
+use surgepage_protocol::{Epoch, ServiceError};
 use surgepage_transport::{BacklogLimit, FrameSender};
 use tokio::sync::mpsc;
 
@@ -77,7 +77,7 @@ pub(super) struct Target {
     pub connection: Arc<SubscriberConnection>,
     pub control: Arc<SubscriptionControl>,
     pub request_id: u64,
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The newest term that the subscriber has been told of.
     pub term: AtomicU64,
     /// The total size of the frames' bodies, if the subscription is multiplexed.
@@ -118,7 +118,7 @@ impl Target {
 
     /// Sends the lineage again if `origin` has a new term. Returns whether the epoch is the same.
     pub fn follow_origin(&self, handle: &LogHandle, origin: Origin) -> bool {
-        if self.term.swap(origin.term, Relaxed) == origin.term {
+        if self.term.swap(origin.term.0, Relaxed) == origin.term.0 {
             return origin.epoch == self.epoch;
         }
         let lineage =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::advance_term;
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::{ProtocolVersion, ReplicaId};
+use surgepage_protocol::{ProtocolVersion, ReplicaId, Term};
 
 use super::message::Body;
 use super::quorum::proves_log_is_empty;
@@ -48,7 +48,7 @@ impl Consensus {
 
     /// Takes the news that `peer` does not lead in `term`. If it did, its messages that are still on
     /// their way no longer delay an election.
-    pub fn handle_resignation(&mut self, peer: ReplicaId, term: u64) {
+    pub fn handle_resignation(&mut self, peer: ReplicaId, term: Term) {
         if term == self.vote.term
             && matches!(&self.role, Role::Follower(follower) if follower.leader == peer)
         {
@@ -73,7 +73,7 @@ impl Consensus {
     }
 
     /// A pre-vote does not enter `term`.
-    fn start_election_for_term(&mut self, is_pre_vote: bool, term: u64) {
+    fn start_election_for_term(&mut self, is_pre_vote: bool, term: Term) {
         if self.is_stopping || !self.may_elect_log(self.log.get_end()) {
             return;
         }
@@ -148,7 +148,7 @@ impl Consensus {
         true
     }
 
-    fn cast_vote(&mut self, term: u64, candidate: ReplicaId, candidate_end: LogPoint) {
+    fn cast_vote(&mut self, term: Term, candidate: ReplicaId, candidate_end: LogPoint) {
         // The voters of a new cluster's first leader have lost nothing, although their disks are empty.
         let trust = match self.vote.trust {
             DiskTrust::Stale if !self.was_damaged && candidate_end.index == 0 => {

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::{ReplicaId, Term};
 
 use super::message::{Body, Replicate};
 use super::{
@@ -73,7 +73,7 @@ impl Consensus {
     }
 
     /// Takes the `commit_index` that `peer` has named in `term`, outside the queue of its messages.
-    pub fn handle_probed_commit(&mut self, peer: ReplicaId, term: u64, commit_index: u64) {
+    pub fn handle_probed_commit(&mut self, peer: ReplicaId, term: Term, commit_index: u64) {
         if let Role::Follower(follower) = &mut self.role
             && (peer, term) == (follower.leader, self.vote.term)
             && commit_index

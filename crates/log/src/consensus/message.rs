@@ -5,7 +5,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
 use surgepage_protocol::control::log::DiskTrust;
-use surgepage_protocol::{DecodeError, ReplicaId};
+use surgepage_protocol::{DecodeError, ReplicaId, Term};
 
 use super::proof::MessageProofs;
 use crate::entry::{Entry, LogPoint};
@@ -21,7 +21,7 @@ pub struct Message {
     pub sender: ReplicaId,
     /// The random number that the sender drew when its process started.
     pub incarnation: u64,
-    pub(crate) term: u64,
+    pub(crate) term: Term,
     pub(crate) trust: DiskTrust,
     pub(crate) body: Body,
     /// The default with [`Body::Replicate`], whose encoding has none.

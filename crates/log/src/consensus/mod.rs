@@ -19,9 +19,9 @@ use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, mix_bits};
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::{AttestDisks, DiskTrust};
 use surgepage_protocol::lineage::{advance_term, get_term_sequence};
+use surgepage_protocol::{ReplicaId, Term};
 
 use self::election::Election;
 use self::follower::Follower;
@@ -60,7 +60,7 @@ const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const TERMS_PER_EPOCH: u64 = 1_000_000;
 
 /// Returns whether a forced recovery lies between `first_term` of an epoch and `term`.
-pub(crate) fn follows_recovery(term: u64, first_term: u64) -> bool {
+pub(crate) fn follows_recovery(term: Term, first_term: Term) -> bool {
     get_term_sequence(term) >= get_term_sequence(first_term) + TERMS_PER_EPOCH
 }
 
@@ -111,7 +111,7 @@ pub(crate) struct Consensus {
     /// How long the previous one waited.
     ballot_sync_duration: Duration,
     /// The latest term whose leader is known to have resigned.
-    resigned_term: Option<u64>,
+    resigned_term: Option<Term>,
     /// When this replica last knew itself to be near the end of the committed log.
     last_current_time: Option<Duration>,
     outbox: Vec<(ReplicaId, Message)>,
@@ -246,7 +246,7 @@ impl Consensus {
 
     /// Moves to a term whose leader begins a new epoch, which this replica then accepts. An empty disk
     /// must pass the other replicas' `highest_term`, or its forced proof would be an earlier one.
-    pub fn join_recovery(&mut self, highest_term: u64) {
+    pub fn join_recovery(&mut self, highest_term: Term) {
         // A lost disk's term with a history id is greater than every term without one.
         let history_id = self.allows_history_id().then_some(0);
         let term = advance_term(self.vote.term.max(highest_term), TERMS_PER_EPOCH, history_id);

@@ -9,9 +9,9 @@
 //! replicas use.
 
 use serde::{Deserialize, Serialize};
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::{ReplicaId, Term};
 
 use super::Consensus;
 use crate::storage::VoteRecord;
@@ -21,7 +21,7 @@ use crate::storage::VoteRecord;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskProof {
     /// The entry's term.
-    pub term: u64,
+    pub term: Term,
     /// The entry's index.
     pub index: u64,
     /// The process that had the disk.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::NativeFormat;
 
-use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::lineage::{Origin, find_history_id};
+use surgepage_protocol::{Epoch, ProtocolVersion, Term};
 
 use super::*;
 use crate::annotations::Annotation;
@@ -146,7 +146,7 @@ impl Cluster {
         self.nodes.iter().position(|node| node.replica.is_leader()).expect("a replica leads")
     }
 
-    fn get_term(&self) -> Option<u64> {
+    fn get_term(&self) -> Option<Term> {
         self.nodes.iter().map(|node| node.replica.get_status().term).max()
     }
 }
@@ -284,11 +284,15 @@ fn stall_during_a_long_transfer_causes_no_election() {
 fn start_unproven_disks(version: ProtocolVersion, seed: u64) -> Cluster {
     let create_log = || {
         let mut state = LogState::new(Position(0));
-        state.apply_control(ControlCommand::StartTerm(Position(0), Origin { epoch: 7, term: 1 }));
+        state.apply_control(ControlCommand::StartTerm(
+            Position(0),
+            Origin { epoch: Epoch(7), term: Term(1) },
+        ));
         state.apply_control(ControlCommand::Annotate(Annotation::ClusterVersion(version)));
         state.index = 1;
-        let vote = VoteRecord { term: 1, trust: DiskTrust::Unproven, ..VoteRecord::default() };
-        let commit = LogPoint { term: 1, index: 1, position: Position(0) };
+        let vote =
+            VoteRecord { term: Term(1), trust: DiskTrust::Unproven, ..VoteRecord::default() };
+        let commit = LogPoint { term: Term(1), index: 1, position: Position(0) };
         RecoveredLog { vote, state, commit, entries: Vec::new(), damage: None, segment_start: None }
     };
     Cluster::start_from(create_log, seed, 2, 10)
@@ -305,7 +309,7 @@ fn forced_recovery_ends_the_statement_of_log_recover() {
         for Node { replica, .. } in &mut cluster.nodes[..2] {
             replica.attest_disks(attestation.clone()).unwrap();
             if joins_recovery {
-                replica.join_recovery(1).unwrap();
+                replica.join_recovery(Term(1)).unwrap();
             }
         }
         cluster.run_for(1500);
@@ -327,7 +331,7 @@ fn continuations_of_the_same_older_disks_never_share_a_term() {
     let origins = (0..200).map(|seed| continue_older_disks(ProtocolVersion::V0_3, seed));
     let origins = BTreeSet::from_iter(origins);
     assert_eq!(origins.len(), 200);
-    assert!(origins.iter().all(|origin| origin.epoch == 7));
+    assert!(origins.iter().all(|origin| origin.epoch == Epoch(7)));
 }
 
 #[test]

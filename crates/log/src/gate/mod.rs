@@ -14,10 +14,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::{EPOCH_LEASE, MovedReplica};
 use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::planted_bug::PlantedBug;
+use surgepage_protocol::{Epoch, ReplicaId};
 
 pub use self::problems::OTHER_OWNER_CAUSE;
 pub use self::table::{RecoveryAddresses, ReplicaTable};
@@ -78,7 +78,7 @@ impl Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GateRecord {
     /// The last epoch in which the replica has accepted requests, or [`ANY_EPOCH`].
-    pub served_epoch: u64,
+    pub served_epoch: Epoch,
     /// Why an archive has refused this log. Only [`ArchiveEvent::Verified`] clears it, whatever
     /// the configuration's addresses and archive become.
     pub refusal: Option<String>,
@@ -102,9 +102,9 @@ pub enum ArchiveEvent {
     /// The archived log ends here.
     End(Position),
     /// This epoch owns the archive, or none with [`ANY_EPOCH`].
-    Owner(u64),
+    Owner(Epoch),
     /// The archived log is a prefix of this one, and this epoch has become or remains the owner.
-    Verified(u64),
+    Verified(Epoch),
     /// The archive holds records or pages that this log does not continue.
     Conflict(String),
     /// The URL of a restore's source, while its pages are neither copied nor pinned. No record is
@@ -124,13 +124,13 @@ pub(crate) struct Gate {
     pub is_record_changed: bool,
     pub verdict: Verdict,
     archive_end: Position,
-    owner_epoch: u64,
-    verified_epoch: Option<u64>,
+    owner_epoch: Epoch,
+    verified_epoch: Option<Epoch>,
     archive_failure: Option<String>,
     /// The epoch that each peer last stated, which is [`ANY_EPOCH`] if it is fenced.
-    pub peer_epochs: BTreeMap<ReplicaId, u64>,
+    pub peer_epochs: BTreeMap<ReplicaId, Epoch>,
     /// The committed history key, and when the readers' leases on its predecessor have ended.
-    epoch_lease: (u64, Duration),
+    epoch_lease: (Epoch, Duration),
     pub lease_duration: Duration,
     pub is_witness_pending: bool,
 }

@@ -11,9 +11,9 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::leader_health::LeaderHealth;
 use surgepage_protocol::control::problem::{Impact, Problem};
+use surgepage_protocol::{ReplicaId, Term};
 
 pub use self::links::LinkSample;
 use self::links::{LONG_WINDOW, OBSERVATION_WINDOW, PeerLinks};
@@ -76,7 +76,7 @@ pub(crate) struct HandoverPolicy {
     /// Each peer's latest observations, with their arrival time.
     observations: BTreeMap<ReplicaId, (Duration, LeaderHealth)>,
     /// The latest term whose leader was known.
-    term: u64,
+    term: Term,
     change_times: VecDeque<Duration>,
     /// Since when each follower of this leader has lacked the settled index.
     trailing_followers: BTreeMap<ReplicaId, Duration>,
@@ -90,7 +90,7 @@ impl HandoverPolicy {
     pub fn add_tick(
         &mut self,
         now: Duration,
-        leader_term: Option<u64>,
+        leader_term: Option<Term>,
         commit_index: u64,
         durable_index: Option<u64>,
     ) {

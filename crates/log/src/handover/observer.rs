@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::leader_health::LeaderHealth;
+use surgepage_protocol::{ReplicaId, Term};
 
 use super::links::PeerLinks;
 
@@ -46,7 +46,7 @@ impl LeaderObserver {
         &self,
         now: Duration,
         leader: ReplicaId,
-        term: u64,
+        term: Term,
         required_peer_count: usize,
     ) -> LeaderHealth {
         LeaderHealth {

@@ -85,7 +85,7 @@ fn list_handovers(fault: Conditions, fault_millis: u64) -> Vec<(u64, HandoverCau
                 FOLLOWERS[index],
                 LeaderHealth {
                     granted_cpu_percent: conditions.granted_cpu_percents[1 + index],
-                    ..observer.assess_leader(now, LEADER, 1, 1)
+                    ..observer.assess_leader(now, LEADER, Term(1), 1)
                 },
             );
         }
@@ -94,7 +94,12 @@ fn list_handovers(fault: Conditions, fault_millis: u64) -> Vec<(u64, HandoverCau
             policy.add_writer_request(now);
         }
         if millis % conditions.tick_interval_millis == 0 {
-            policy.add_tick(now, Some(1), millis, Some(millis - conditions.disk_delay_millis));
+            policy.add_tick(
+                now,
+                Some(Term(1)),
+                millis,
+                Some(millis - conditions.disk_delay_millis),
+            );
             let decision = policy
                 .find_successors(now, &FOLLOWERS, &links, || conditions.are_most_servers_silent);
             if let Some((cause, successors)) = decision {

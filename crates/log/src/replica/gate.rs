@@ -3,7 +3,7 @@
 use surgepage_protocol::control::discovery::{LogView, MovedReplica, ReplicaLocation};
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::{ANY_EPOCH, Origin, find_history_id};
-use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
+use surgepage_protocol::{Epoch, ProtocolVersion, ReplicaId, ServiceError};
 
 use super::Replica;
 use crate::gate::{ArchiveEvent, GateRecord, HoldReason, RefusalReason, ReplicaTable, Verdict};
@@ -89,7 +89,7 @@ impl Replica {
     }
 
     /// Returns the epoch of the last entry, which may not be known to be committed.
-    pub fn find_end_epoch(&self) -> u64 {
+    pub fn find_end_epoch(&self) -> Epoch {
         let log = self.get_log();
         if log.get_commit().term == log.get_end().term {
             self.get_epoch()
@@ -115,7 +115,7 @@ impl Replica {
         }
     }
 
-    fn find_first_epoch(&self) -> u64 {
+    fn find_first_epoch(&self) -> Epoch {
         match self.get_log().get_state().get_lineage().get_first_epoch() {
             ANY_EPOCH => self.compute_end_lineage().get_first_epoch(),
             epoch => epoch,

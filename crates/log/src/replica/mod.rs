@@ -16,7 +16,7 @@ use surgepage_protocol::control::problem::{Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin, get_term_sequence};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
+use surgepage_protocol::{Epoch, ProtocolVersion, ReplicaId, ServiceError, Term};
 
 pub use self::log_creation::LogCreation;
 use crate::consensus::{Consensus, follows_recovery};
@@ -130,7 +130,7 @@ impl Replica {
     }
 
     /// Returns the epoch of the committed log, which must accompany each of [`Output::messages`].
-    pub fn get_epoch(&self) -> u64 {
+    pub fn get_epoch(&self) -> Epoch {
         self.get_log().get_state().get_lineage().get_epoch()
     }
 
@@ -143,7 +143,7 @@ impl Replica {
     ///
     /// Raft never compares committed entries, and those of two epochs can differ. So a replica
     /// follows an unknown epoch only if it took part in a forced recovery, as its term shows.
-    pub fn accepts_peer_epoch(&self, peer_epoch: u64) -> bool {
+    pub fn accepts_peer_epoch(&self, peer_epoch: Epoch) -> bool {
         self.get_log().get_state().get_lineage().includes_epoch(peer_epoch)
             || self.may_follow_new_epoch()
     }
@@ -154,7 +154,7 @@ impl Replica {
     }
 
     /// Returns [`Self::accepts_peer_epoch`], and records a refused sender as a problem.
-    pub fn admit_peer_epoch(&mut self, peer_epoch: u64, message: &Message) -> bool {
+    pub fn admit_peer_epoch(&mut self, peer_epoch: Epoch, message: &Message) -> bool {
         let (now, is_accepted) = (self.consensus.get_time(), self.accepts_peer_epoch(peer_epoch));
         if !is_accepted {
             self.peer_processes.reject_other_epoch(now, message.sender, message.incarnation);
@@ -262,7 +262,7 @@ impl Replica {
     }
 
     /// Refuses a request of a forced recovery if a leader has written the log after `last_term`.
-    pub fn check_recovery_request(&self, last_term: Option<u64>) -> Result<(), ServiceError> {
+    pub fn check_recovery_request(&self, last_term: Option<Term>) -> Result<(), ServiceError> {
         let own_term = self.get_log().get_end().term;
         match last_term.filter(|term| *term < own_term) {
             Some(term) => Err(ServiceError::Fenced {
@@ -274,7 +274,7 @@ impl Replica {
 
     /// Lets this replica follow the epoch that a forced recovery is about to begin.
     /// `highest_term` is that of any replica.
-    pub fn join_recovery(&mut self, highest_term: u64) -> Result<(), ServiceError> {
+    pub fn join_recovery(&mut self, highest_term: Term) -> Result<(), ServiceError> {
         if get_term_sequence(highest_term) > MAX_RECOVERED_SEQUENCE {
             return Err(ServiceError::invalid(format!(
                 "the sequence of highest_term {highest_term} is above {MAX_RECOVERED_SEQUENCE}"
@@ -335,7 +335,8 @@ impl Replica {
         let state = self.get_log().get_state();
         state.get_lineage().find_origin(start).is_some_and(|own| {
             own.epoch == origin.epoch
-                && (state.get_annotations().unproven_term + 1..own.term).contains(&origin.term)
+                && state.get_annotations().unproven_term < origin.term
+                && origin.term < own.term
         })
     }
 

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::change_version::ChangeVersion;
+use surgepage_protocol::{Epoch, ServiceError, Term};
 
 use super::retention::MAX_LEASES;
 use crate::{ChangeSubject, LogState};
@@ -17,7 +17,7 @@ pub(super) struct ChangeVersions {
 }
 
 impl ChangeVersions {
-    pub fn new(epoch: u64, term: u64) -> Self {
+    pub fn new(epoch: Epoch, term: Term) -> Self {
         let current_version = ChangeVersion { epoch, term, change_count: 0 };
         Self { current_version, change_counts: BTreeMap::new() }
     }

@@ -10,7 +10,7 @@ use surgepage_format::Position;
 use surgepage_protocol::control::log::{ConfirmAppend, LOST_RECORDS_PROBLEM, LOST_TAIL_PROBLEM};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;
-use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError};
+use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError, Term};
 
 use super::LeaderService;
 use crate::LogState;
@@ -61,8 +61,8 @@ fn find_recorded_loss(state: &LogState) -> Option<Problem> {
     Some(Problem::new(LOST_RECORDS_PROBLEM, Impact::Diverged, cause))
 }
 
-fn get_epoch_start_term(state: &LogState) -> u64 {
-    state.get_lineage().get_epoch_start().map_or(0, |origin| origin.term)
+fn get_epoch_start_term(state: &LogState) -> Term {
+    state.get_lineage().get_epoch_start().map_or(Term(0), |origin| origin.term)
 }
 
 impl LeaderService {

@@ -33,7 +33,6 @@ use std::time::Duration;
 use surgepage_config::ClusterConfig;
 use surgepage_controller::pushback::WriteLimiter;
 use surgepage_format::{Position, RecordFormat};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::holders::WithHolder;
 use surgepage_protocol::control::log::{OpenWriter, OpenedWriter, SavedPosition};
 use surgepage_protocol::control::overrides::TimedOverride;
@@ -43,6 +42,7 @@ use surgepage_protocol::control::progress::{
 };
 use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{Epoch, ServiceError, Term};
 
 use self::admission::AppendAdmission;
 use self::change_versions::ChangeVersions;
@@ -77,8 +77,8 @@ const TRIM_STEPS_PER_SEGMENT: u64 = 32;
 const MAX_WAITING_REPLIES: usize = 1 << 18;
 
 pub(crate) struct LeaderService {
-    pub term: u64,
-    epoch: u64,
+    pub term: Term,
+    epoch: Epoch,
     config: Arc<ClusterConfig>,
     /// The replica's table, which also has the addresses that never changed.
     replica_table: ReplicaTable,
@@ -119,12 +119,12 @@ fn propose_term_start(
     offered_map: &ShardMap,
     proposer: &mut Proposer,
     consensus: &mut Consensus,
-) -> u64 {
+) -> Epoch {
     let term = consensus.get_vote().term;
     let epoch = match proposer.state.get_lineage().get_epoch_start() {
         Some(first) if !follows_recovery(term, first.term) => first.epoch,
         // 53 bits survive every JSON parser.
-        _ => consensus.draw_random() >> 11 | 1,
+        _ => Epoch(consensus.draw_random() >> 11 | 1),
     };
     let start = proposer.get_log_end();
     proposer.propose_control(ControlCommand::StartTerm(start, Origin { epoch, term }));

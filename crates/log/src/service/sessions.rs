@@ -9,7 +9,7 @@ use std::time::Duration;
 use surgepage_protocol::control::holders::{Holder, WithHolder, WriterEntry};
 use surgepage_protocol::control::log::OpenWriter;
 use surgepage_protocol::control::problem::{Impact, Problem};
-use surgepage_protocol::{ServiceError, WriterId};
+use surgepage_protocol::{ServiceError, Term, WriterId};
 
 use super::election::Election;
 use super::proposer::Proposer;
@@ -29,7 +29,7 @@ const MIN_REPLICATED_IDLE_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct SessionTracker {
-    term: u64,
+    term: Term,
     /// Advances by one [`SAMPLE_INTERVAL`] at most, so a pause of the leader is nobody's silence.
     clock: Duration,
     next_sample_time: Duration,

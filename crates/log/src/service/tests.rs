@@ -184,7 +184,7 @@ fn checkpoint_in_a_lost_log_is_not_counted() {
     let (mut replica, append) = start_leader();
     let end = Position(append.batch.len() as u64);
     send_request(&mut replica, Request::Append(append)).unwrap();
-    for (epoch, expected) in [(2, Position(0)), (replica.get_epoch(), end)] {
+    for (epoch, expected) in [(Epoch(2), Position(0)), (replica.get_epoch(), end)] {
         let report =
             ReportProgress { epoch, received: end, checkpointed: end, ..Default::default() };
         send_request(&mut replica, Request::ReportProgress(report)).unwrap();

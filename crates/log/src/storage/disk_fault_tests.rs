@@ -1,6 +1,7 @@
 //! Full disks and unreadable blocks.
 
 use surgepage_config::ClusterConfig;
+use surgepage_protocol::Term;
 use surgepage_protocol::control::log::DiskTrust;
 
 use super::format::FILE_HEADER_BYTES;
@@ -10,7 +11,7 @@ use crate::tests::{MemoryDisk, open_storage, run_term};
 #[test]
 fn log_opens_on_a_disk_that_refuses_every_allocation() {
     let disk = Arc::<MemoryDisk>::default();
-    run_term(&disk, 1, 0, &[vec![1; 100]]);
+    run_term(&disk, Term(1), 0, &[vec![1; 100]]);
     disk.1.lock().unwrap().is_full = true;
     let (storage, recovered) = open_storage(&disk).unwrap();
     storage.start_writer(&recovered, 2).unwrap();
@@ -20,7 +21,7 @@ fn log_opens_on_a_disk_that_refuses_every_allocation() {
 #[test]
 fn unreadable_blocks_are_repaired() {
     let (disk, file) = (Arc::<MemoryDisk>::default(), LogFile::Segment(0));
-    let expected_entries = run_term(&disk, 1, 0, &vec![vec![1; 500]; 20]);
+    let expected_entries = run_term(&disk, Term(1), 0, &vec![vec![1; 500]; 20]);
     let (storage, _) = open_storage(&disk).unwrap();
     disk.1.lock().unwrap().unreadable_block = Some((file, FILE_HEADER_BYTES));
     assert!(open_storage(&disk).is_err(), "a read error was taken for the end of the log");
@@ -42,7 +43,7 @@ fn unreadable_log_is_discarded_as_stale_and_keeps_its_term() {
     let blocks = [0, BLOCK_BYTES, FILE_HEADER_BYTES].map(|offset| (segment, offset));
     for block in blocks.into_iter().chain([(LogFile::Vote, 0)]) {
         let disk = Arc::<MemoryDisk>::default();
-        run_term(&disk, 7, 0, &vec![vec![1; 500]; 4]);
+        run_term(&disk, Term(7), 0, &vec![vec![1; 500]; 4]);
         let segment_bytes = open_storage(&disk).unwrap().0.segment_bytes;
         disk.1.lock().unwrap().unreadable_block = Some(block);
         let result = open_storage(&disk);
@@ -50,7 +51,7 @@ fn unreadable_log_is_discarded_as_stale_and_keeps_its_term() {
         let log = UnreadableLog::open(disk.clone(), &ClusterConfig::default(), segment_bytes);
         log.unwrap().discard_log().unwrap();
         let (_, recovered) = open_storage(&disk).unwrap();
-        assert_eq!((recovered.vote.term, recovered.vote.trust), (7, DiskTrust::Stale));
+        assert_eq!((recovered.vote.term, recovered.vote.trust), (Term(7), DiskTrust::Stale));
         assert!(recovered.damage.is_some() && recovered.get_end().index == 0, "{block:?}");
     }
 }

@@ -11,8 +11,8 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use surgepage_format::{Position, compute_checksum};
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::{Epoch, ReplicaId, Term};
 
 use super::{BLOCK_BYTES, LogDisk, LogFile, StorageError};
 use crate::DiskProof;
@@ -74,7 +74,7 @@ pub(super) trait MetadataRecord: Serialize + DeserializeOwned {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteRecord {
     /// The newest term that the replica has seen.
-    pub term: u64,
+    pub term: Term,
     /// The candidate that it voted for in that term.
     pub voted_for: Option<ReplicaId>,
     /// What it knows about its disk. Only [`DiskTrust::Stale`] is believed without the mark.
@@ -84,7 +84,7 @@ pub struct VoteRecord {
     pub proof: DiskProof,
     /// The first epoch of the log that has proven it, or 0. Only the mark stores it.
     #[serde(skip)]
-    pub first_epoch: u64,
+    pub first_epoch: Epoch,
 }
 
 /// The contents of the vote file.
@@ -112,7 +112,7 @@ pub(super) struct HighWaterMark {
     /// [`VoteRecord::proof`].
     pub proof: DiskProof,
     /// [`VoteRecord::first_epoch`].
-    pub first_epoch: u64,
+    pub first_epoch: Epoch,
 }
 
 impl MetadataRecord for HighWaterMark {

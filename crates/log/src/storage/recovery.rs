@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::compute_checksum;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -50,7 +51,7 @@ impl RecoveredLog {
     }
 
     /// Returns the epoch of the whole log, uncommitted entries included.
-    pub fn compute_epoch(&self) -> u64 {
+    pub fn compute_epoch(&self) -> Epoch {
         self.compute_lineage().get_epoch()
     }
 

@@ -2,7 +2,7 @@
 
 use surgepage_format::Position;
 use surgepage_protocol::message::{Append, Appended};
-use surgepage_protocol::{ServiceError, WriterId};
+use surgepage_protocol::{ServiceError, Term, WriterId};
 
 use super::format::{MetadataRecord, SegmentRecord};
 use super::*;
@@ -14,7 +14,7 @@ use crate::tests::{MemoryDisk, open_storage, write_term};
 fn find_damage_without_oldest_segment(spare_count: usize) -> Option<LogDamage> {
     let disk = Arc::<MemoryDisk>::default();
     // Recovery would miss the oldest entries anyway if they were not committed.
-    write_term(&disk, 1, 0, &vec![vec![1; 2000]; 40], true);
+    write_term(&disk, Term(1), 0, &vec![vec![1; 2000]; 40], true);
     for file in disk.list_segment_files().unwrap().into_iter().map(LogFile::Segment) {
         let record = SegmentRecord::read_file_header(&*disk, file).unwrap().unwrap();
         let header = SegmentRecord { cluster_id: None, ..record }.encode_file_header();
@@ -60,7 +60,7 @@ fn resend_after_upgrade(
     is_trimmed: bool,
 ) -> Result<Option<Appended>, ServiceError> {
     let (disk, writer) = (Arc::<MemoryDisk>::default(), WriterId(1));
-    let mut builder = EntryBuilder::new(1, LogPoint::default());
+    let mut builder = EntryBuilder::new(Term(1), LogPoint::default());
     builder.push_control(&ControlCommand::OpenWriter { writer, is_exclusive: false });
     builder.push_batch(&Batch { writer, sequence: 1, start: Position(0), records: b"one" });
     let (mut entry, mut state) = (builder.seal_entry(), LogState::new(Position(0)));
@@ -79,7 +79,7 @@ fn resend_after_upgrade(
         let end = entry.end;
         writes.push(StorageWrite::Entry(entry));
         writes.push(StorageWrite::StartSegment(build_start(&state, end)));
-        let mut builder = EntryBuilder::new(1, end);
+        let mut builder = EntryBuilder::new(Term(1), end);
         let (writer, start, records) = (WriterId(2), end.position, &[0; 2000]);
         builder.push_batch(&Batch { writer, sequence, start, records });
         entry = builder.seal_entry();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use surgepage_config::ClusterConfig;
+use surgepage_protocol::Epoch;
 
 use super::reader::UnreadableEntry;
 use super::{BLOCK_BYTES, LogDisk, LogFile, LogStorage, RecoveredLog, StorageError};
@@ -96,7 +97,7 @@ impl UnreadableLog {
     }
 
     /// Returns the epoch of the readable part.
-    pub fn compute_epoch(&self) -> u64 {
+    pub fn compute_epoch(&self) -> Epoch {
         self.recovered.compute_epoch()
     }
 

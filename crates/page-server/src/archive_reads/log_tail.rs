@@ -6,9 +6,9 @@ use std::sync::Arc;
 use surgepage_archive::{LogSorter, SegmentRange, SortedLog};
 use surgepage_client::{Client, Subscription};
 use surgepage_format::{Position, RecordSink};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::records::{Change, decode_entry};
 use surgepage_protocol::shard::ShardSet;
+use surgepage_protocol::{Epoch, ServiceError};
 
 /// The log that is sorted at once. Each read searches every part.
 const MAX_PART_BYTES: u64 = 4 << 20;
@@ -19,7 +19,7 @@ const MIN_KEPT_PART_COUNT: usize = 512;
 pub(super) struct LogTail {
     subscription: Subscription,
     shards: ShardSet,
-    history_key: u64,
+    history_key: Epoch,
     /// Consecutive, from an archived position to `end`.
     parts: VecDeque<Arc<SortedLog>>,
     end: Position,
@@ -28,7 +28,12 @@ pub(super) struct LogTail {
 
 impl LogTail {
     /// Follows `shards` from `archived` on, as long as the log has `history_key`.
-    pub fn start(client: &Client, archived: Position, shards: ShardSet, history_key: u64) -> Self {
+    pub fn start(
+        client: &Client,
+        archived: Position,
+        shards: ShardSet,
+        history_key: Epoch,
+    ) -> Self {
         let subscription = client.subscribe_to_shards(archived, shards.clone());
         Self {
             subscription,

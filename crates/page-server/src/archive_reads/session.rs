@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use surgepage_archive::{Archive, ArchiveError, PageReader, ReaderOptions, SortedLog};
 use surgepage_format::Position;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use surgepage_protocol::shard::ShardSet;
+use surgepage_protocol::{Epoch, ServiceError};
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -52,12 +52,12 @@ pub(super) struct ReadView {
 }
 
 impl Session {
-    fn includes_history(&self, history_key: u64) -> bool {
+    fn includes_history(&self, history_key: Epoch) -> bool {
         history_key == ANY_EPOCH || self.lineage.borrow().includes_history(history_key)
     }
 
     /// No later history lacks an archived position, so a read of one needs no leader.
-    fn is_current_for(&self, position: Position, history_key: u64) -> bool {
+    fn is_current_for(&self, position: Position, history_key: Epoch) -> bool {
         !self.has_failed.get()
             && self.includes_history(history_key)
             && (position <= self.archived.get()
@@ -93,7 +93,7 @@ impl Service {
     pub(super) async fn open_view(
         &self,
         position: Position,
-        history_key: u64,
+        history_key: Epoch,
         wait_timeout: Duration,
         shards: &ShardSet,
     ) -> Result<ReadView, ServiceError> {
@@ -146,7 +146,7 @@ impl Service {
     async fn get_session(
         &self,
         position: Position,
-        history_key: u64,
+        history_key: Epoch,
     ) -> Result<Rc<Session>, TransferError> {
         let mut current = self.session.lock().await;
         if let Some(session) =

@@ -3,6 +3,7 @@
 
 use futures_util::future::select_ok;
 use surgepage_format::Position;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::log::GetLineage;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
@@ -15,7 +16,7 @@ const FOREIGN_MAP_PROBLEM: &str = "shard_map_diverged";
 
 pub(super) struct EpochCheck {
     /// The epoch of the last accepted map.
-    epoch: u64,
+    epoch: Epoch,
 }
 
 impl EpochCheck {
@@ -25,7 +26,7 @@ impl EpochCheck {
     }
 
     /// Returns whether the server may follow a map of `epoch`.
-    pub async fn accept_epoch(&mut self, server: &Server, epoch: u64) -> bool {
+    pub async fn accept_epoch(&mut self, server: &Server, epoch: Epoch) -> bool {
         if epoch != self.epoch {
             let mut stores = self.list_stores(server).await;
             stores.retain(|store| ![ANY_EPOCH, epoch].contains(&store.epoch));
@@ -70,7 +71,7 @@ impl EpochCheck {
 }
 
 struct StoreOrigin {
-    epoch: u64,
+    epoch: Epoch,
     /// The end of a store without shards, which keeps file sizes but names no origin to the log.
     drained_position: Option<Position>,
 }
@@ -84,7 +85,7 @@ impl StoreOrigin {
 }
 
 /// Returns the lineage of the first replica that answers with `epoch`.
-async fn fetch_lineage(server: &Server, epoch: u64) -> Option<Lineage> {
+async fn fetch_lineage(server: &Server, epoch: Epoch) -> Option<Lineage> {
     let calls = server.config.log_replicas.iter().map(|replica| {
         Box::pin(async move {
             let reply = server.client.call_replica(replica.id, &GetLineage {}).await;
@@ -94,7 +95,7 @@ async fn fetch_lineage(server: &Server, epoch: u64) -> Option<Lineage> {
     Some(select_ok(calls).await.ok()?.0)
 }
 
-fn report_foreign_map(server: &Server, epoch: u64) {
+fn report_foreign_map(server: &Server, epoch: Epoch) {
     let cause = format!(
         "its pages are not part of this log, which has epoch {epoch}; check the log replicas' \
          mounts, or restart it on an empty directory"

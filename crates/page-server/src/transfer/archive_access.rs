@@ -7,10 +7,10 @@ use std::time::Duration;
 use surgepage_archive::{Archive, ReconstructOptions, SEGMENT_BYTES};
 use surgepage_client::Client;
 use surgepage_format::Position;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::{GetReplicaStatus, GetSavedPosition};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::{Epoch, ServiceError};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -74,7 +74,7 @@ pub(super) async fn wait_until_archived(
 }
 
 /// Fails unless the log is still in `epoch`. A later epoch has other records at the same positions.
-pub(super) async fn check_log_epoch(client: &Client, epoch: u64) -> Result<(), TransferError> {
+pub(super) async fn check_log_epoch(client: &Client, epoch: Epoch) -> Result<(), TransferError> {
     if client.call_leader(&GetSavedPosition {}).await?.epoch != epoch {
         return Err(ServiceError::unavailable(format!("log epoch {epoch} has ended")).into());
     }

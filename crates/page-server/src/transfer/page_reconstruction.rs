@@ -8,10 +8,10 @@ use bytes::Buf;
 use surgepage_archive::SelectedPages;
 use surgepage_client::Subscription;
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::records::decode_entry;
 use surgepage_protocol::shard::{ShardId, ShardSet};
+use surgepage_protocol::{Epoch, ServiceError};
 use surgepage_worker::{ReconstructedPages, has_complete_log};
 
 use super::TransferError;
@@ -34,7 +34,7 @@ pub(super) async fn reconstruct_pages(
     worker: WorkerHandle,
     page_ids: Vec<PageId>,
     range: RangeInclusive<Position>,
-    epoch: u64,
+    epoch: Epoch,
 ) -> Result<ReconstructedPages, TransferError> {
     let (archive, range) = if server.config.archive.is_some() {
         let archive = open_archive(&server).await?;

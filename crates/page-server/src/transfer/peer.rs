@@ -10,7 +10,7 @@ use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageInterval;
 use surgepage_protocol::page_listing::PageListing;
 use surgepage_protocol::shard::{ShardId, ShardMap};
-use surgepage_protocol::{DecodeError, ServiceError, WorkerId};
+use surgepage_protocol::{DecodeError, Epoch, ServiceError, WorkerId};
 use surgepage_transport::{Connection, Connector, Endpoint, TransportError};
 use surgepage_worker::IntervalId;
 
@@ -89,7 +89,7 @@ impl Peer {
     pub async fn copy_intervals(
         &mut self,
         ids: &[IntervalId],
-        epoch: u64,
+        epoch: Epoch,
     ) -> Result<Vec<Result<PageInterval, ServiceError>>, TransferError> {
         self.0.sender.send(|output| {
             for (request_id, id) in (0..).zip(ids) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::{FindIndexedPages, PageList, WorkerStatus};
 use surgepage_protocol::shard::{ShardId, ShardSet};
-use surgepage_protocol::{ReplicaId, ServiceError, WorkerId};
+use surgepage_protocol::{Epoch, ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::IncomingConnection;
 use surgepage_worker::{AssignedShards, CallError, CallId, CallReply, SnapshotPages, SourceClass};
 use tokio::sync::{mpsc, oneshot};
@@ -20,7 +20,7 @@ pub(super) enum Message {
     SetShards(AssignedShards, oneshot::Sender<()>),
     GetStatus(oneshot::Sender<WorkerStatus>),
     GetReceivedPosition(oneshot::Sender<Position>),
-    GetLogEpoch(oneshot::Sender<u64>),
+    GetLogEpoch(oneshot::Sender<Epoch>),
     ReserveRepairEnd(BTreeSet<PageId>, oneshot::Sender<Position>),
     CanRunSnapshot(oneshot::Sender<bool>),
     ComputeSnapshotPause(u32, oneshot::Sender<Duration>),
@@ -77,7 +77,7 @@ impl WorkerHandle {
         self.send_query(Message::GetReceivedPosition).await
     }
 
-    pub async fn get_log_epoch(&self) -> u64 {
+    pub async fn get_log_epoch(&self) -> Epoch {
         self.send_query(Message::GetLogEpoch).await
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use surgepage_protocol::Epoch;
 use surgepage_protocol::lineage::Lineage;
 use surgepage_store::Store;
 use surgepage_worker::recover_lineage;
@@ -38,7 +39,7 @@ pub(super) fn load_lineage(
 }
 
 /// Returns the epoch in a worker's lineage file, if that is readable.
-pub(crate) fn read_stored_epoch(server: &Server, worker_index: u16) -> Option<u64> {
+pub(crate) fn read_stored_epoch(server: &Server, worker_index: u16) -> Option<Epoch> {
     let lineage: Lineage = server.directory.read_metadata(&get_file_name(worker_index)).ok()??;
     Some(lineage.get_epoch())
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalIdentity};
+use surgepage_protocol::Epoch;
 use surgepage_protocol::lineage::Lineage;
 
 use super::directory::METADATA_DIRECTORY_NAME;
@@ -16,13 +17,13 @@ use crate::snapshot::{LocalCopy, MetadataStore};
 use crate::wal_directory::WalDirectory;
 
 /// Returns the directory of the copy that the primaries in `node_directory` write during `epoch`.
-pub fn get_copy_path(client: &Client, node_directory: &Path, epoch: u64) -> PathBuf {
+pub fn get_copy_path(client: &Client, node_directory: &Path, epoch: Epoch) -> PathBuf {
     let name = format!("{}-{epoch}", client.get_config().cluster_id);
     node_directory.join(METADATA_DIRECTORY_NAME).join(name)
 }
 
 /// Returns the path of a file that exists if `pg_wal` ends with the WAL of a primary of `epoch`.
-pub fn get_primary_marker_path(data_directory: &Path, epoch: u64) -> PathBuf {
+pub fn get_primary_marker_path(data_directory: &Path, epoch: Epoch) -> PathBuf {
     data_directory.join(format!("surgepage/primary-{epoch}"))
 }
 
@@ -31,7 +32,7 @@ pub struct EarlierCopy {
     pub copy: LocalCopy,
     /// From the snapshot's start up to here, the copy's WAL is complete and equals the log.
     pub shared_end: Position,
-    epoch: u64,
+    epoch: Epoch,
     identity: WalIdentity,
 }
 
@@ -118,6 +119,7 @@ fn find_shared_end(lineages: [&Lineage; 2], start: Position, limit: Position) ->
 
 #[cfg(test)]
 mod tests {
+    use surgepage_protocol::Term;
     use surgepage_protocol::lineage::Origin;
 
     use super::*;
@@ -127,7 +129,8 @@ mod tests {
         let create_lineage = |terms: [(u64, u64, u64); 2]| {
             let mut lineage = Lineage::default();
             for (start, epoch, term) in terms {
-                lineage.start_term(Position(start), Origin { epoch, term });
+                lineage
+                    .start_term(Position(start), Origin { epoch: Epoch(epoch), term: Term(term) });
             }
             lineage
         };

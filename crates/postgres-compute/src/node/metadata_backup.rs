@@ -14,6 +14,7 @@ use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalCutter, WalIdentity};
 use surgepage_postgres_preload::message::ServerPhase;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::holders::{ListWriters, WriterMode};
 use tokio::sync::watch;
 
@@ -34,7 +35,7 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 pub struct MetadataBackup {
     client: Client,
     store: MetadataStore,
-    epoch: u64,
+    epoch: Epoch,
     copy: LocalCopy,
     /// Where recovery from the copy's snapshot starts, once the node has begun to take over.
     redo_start: watch::Sender<Option<Position>>,

@@ -11,6 +11,7 @@ use surgepage_archive::format_origin;
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::{Epoch, Term};
 use tokio::sync::{Mutex, OnceCell, watch};
 
 use super::MetadataStore;
@@ -122,7 +123,7 @@ fn parse_manifest_name<const N: usize>(name: &str) -> Option<ManifestName<N>> {
     let suffix_length = format_origin(Some(Origin::default())).len();
     let (name, suffix) = name.split_at_checked(name.len().checked_sub(suffix_length)?)?;
     let [epoch, term] = parse_name_fields(suffix.strip_prefix('-')?)?;
-    Some((parse_name_fields(name)?, Some(Origin { epoch, term })))
+    Some((parse_name_fields(name)?, Some(Origin { epoch: Epoch(epoch), term: Term(term) })))
 }
 
 #[cfg(test)]
@@ -143,7 +144,7 @@ mod tests {
     fn create_lineage(terms: &[(u64, u64, u64)]) -> Lineage {
         let mut lineage = Lineage::default();
         for &(start, epoch, term) in terms {
-            lineage.start_term(Position(start), Origin { epoch, term });
+            lineage.start_term(Position(start), Origin { epoch: Epoch(epoch), term: Term(term) });
         }
         lineage
     }
@@ -186,7 +187,8 @@ mod tests {
 
         /// Stores a snapshot that names no primary, and an entry, at `position`.
         async fn store_manifests(&self, position: u64, origin: Option<(u64, u64)>) -> Result<()> {
-            let origin = origin.map(|(epoch, term)| Origin { epoch, term });
+            let origin =
+                origin.map(|(epoch, term)| Origin { epoch: Epoch(epoch), term: Term(term) });
             let position = Position(position);
             let snapshot = Snapshot {
                 identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_postgres::wal::replace_timeline;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 
 use super::store::format_name;
@@ -20,8 +21,8 @@ pub const EPOCH_DIRECTORY: &str = "epochs";
 const LOSSLESS_EPOCH_DIRECTORY: &str = "lossless-epochs";
 
 /// The result is above the timelines that promotions reach, and leaves room for those.
-fn compute_timeline(epoch: u64) -> u32 {
-    (1 << 24) + (epoch % (1 << 30)) as u32
+fn compute_timeline(epoch: Epoch) -> u32 {
+    (1 << 24) + (epoch.0 % (1 << 30)) as u32
 }
 
 /// Returns the timeline of an epoch that a forced recovery began. A primary of an earlier release
@@ -54,16 +55,16 @@ impl MetadataStore {
     }
 
     /// Records that the forced recovery that began `epoch` lost no WAL.
-    pub async fn record_lossless_epoch(&self, epoch: u64) -> Result<()> {
-        self.store_copies(&format_name(LOSSLESS_EPOCH_DIRECTORY, &[epoch]), Bytes::new()).await
+    pub async fn record_lossless_epoch(&self, epoch: Epoch) -> Result<()> {
+        self.store_copies(&format_name(LOSSLESS_EPOCH_DIRECTORY, &[epoch.0]), Bytes::new()).await
     }
 
-    pub async fn is_lossless_epoch(&self, epoch: u64) -> Result<bool> {
-        Ok(self.list_names(LOSSLESS_EPOCH_DIRECTORY).await?.contains(&[epoch]))
+    pub async fn is_lossless_epoch(&self, epoch: Epoch) -> Result<bool> {
+        Ok(self.list_names(LOSSLESS_EPOCH_DIRECTORY).await?.contains(&[epoch.0]))
     }
 
-    async fn store_epoch(&self, epoch: u64) -> Result<()> {
-        self.store_copies(&format_name(EPOCH_DIRECTORY, &[epoch]), Bytes::new()).await
+    async fn store_epoch(&self, epoch: Epoch) -> Result<()> {
+        self.store_copies(&format_name(EPOCH_DIRECTORY, &[epoch.0]), Bytes::new()).await
     }
 
     /// Selects the current epoch's timeline if the history has forked.
@@ -77,7 +78,7 @@ impl MetadataStore {
         let lineage = client.get_lineage().await?;
         let epoch = lineage.get_epoch();
         if snapshot.identity.timeline == compute_timeline(epoch)
-            || self.list_names(EPOCH_DIRECTORY).await?.iter().any(|name| *name != [epoch])
+            || self.list_names(EPOCH_DIRECTORY).await?.iter().any(|name| *name != [epoch.0])
         {
             self.timeline.get_or_init(|| compute_timeline(epoch));
         } else if lineage.get_first_epoch() != epoch {
@@ -118,6 +119,7 @@ impl MetadataStore {
 #[cfg(test)]
 mod tests {
     use surgepage_postgres::WalIdentity;
+    use surgepage_protocol::Term;
     use surgepage_protocol::lineage::Origin;
 
     use super::*;
@@ -126,8 +128,8 @@ mod tests {
     #[test]
     fn recovered_epoch_keeps_only_the_timeline_of_its_own_primary() {
         let mut lineage = Lineage::default();
-        lineage.start_term(Position(0), Origin { epoch: 7, term: 1 });
-        lineage.start_term(Position(100), Origin { epoch: 8, term: 2 });
+        lineage.start_term(Position(0), Origin { epoch: Epoch(7), term: Term(1) });
+        lineage.start_term(Position(100), Origin { epoch: Epoch(8), term: Term(2) });
         let choose_timeline = |redo_start, state_version, log_end| {
             let snapshot = Snapshot {
                 identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
@@ -143,8 +145,8 @@ mod tests {
         let version =
             Some(StateVersion { primary: PrimaryId { generation: 0, writer: 1 }, sequence: 0 });
         assert_eq!(choose_timeline(100, version, 200), 1);
-        assert_eq!(choose_timeline(99, version, 200), compute_timeline(8), "previous epoch");
-        assert_eq!(choose_timeline(100, version, 100), compute_timeline(8), "lost WAL");
-        assert_eq!(choose_timeline(150, None, 200), compute_timeline(8), "stock primary");
+        assert_eq!(choose_timeline(99, version, 200), compute_timeline(Epoch(8)), "previous epoch");
+        assert_eq!(choose_timeline(100, version, 100), compute_timeline(Epoch(8)), "lost WAL");
+        assert_eq!(choose_timeline(150, None, 200), compute_timeline(Epoch(8)), "stock primary");
     }
 }

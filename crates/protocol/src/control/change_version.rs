@@ -11,6 +11,7 @@ use super::archive::ChangeServers;
 use super::clients::LimitClient;
 use super::log::{AcquireLease, ReleaseLease};
 use super::overrides::ChangeOverrides;
+use crate::{Epoch, Term};
 
 /// The methods that take a [`ChangeVersion`].
 pub const VERSIONED_METHODS: [&str; 5] = [
@@ -26,9 +27,9 @@ pub const VERSIONED_METHODS: [&str; 5] = [
 #[serde(default)]
 pub struct ChangeVersion {
     /// The log's epoch.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The leader's term.
-    pub term: u64,
+    pub term: Term,
     /// How many changes the leader has accepted in that term.
     pub change_count: u64,
 }

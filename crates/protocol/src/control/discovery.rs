@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::define_method;
-use crate::{ProtocolVersion, ReplicaId};
+use crate::{Epoch, ProtocolVersion, ReplicaId};
 
 /// How long a reader may rely on the epoch that the log replicas last reported. A new epoch or
 /// history gives out no position for this long, so nobody reads one under its predecessor.
@@ -24,11 +24,11 @@ define_method!(GetLogView, "get_log_view", Reader, LogView);
 #[serde(default)]
 pub struct LogView {
     /// The epoch at the end of the replica's log, or [`crate::lineage::ANY_EPOCH`] if it is empty.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The history id of the last entry's term, or 0 if it has none.
     pub history_id: u32,
     /// The epoch with which that log began on empty disks. Release 0.2.0 states none.
-    pub first_epoch: u64,
+    pub first_epoch: Epoch,
     /// Whether the replica has proof that its disk is current.
     pub is_proven: bool,
     /// The version of the replica's newest shard map.

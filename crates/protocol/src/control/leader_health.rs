@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::define_method;
-use crate::ReplicaId;
+use crate::{ReplicaId, Term};
 
 /// Tells a follower that a client with something to write gets no answer from the leader.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub struct LeaderHealth {
     /// The index of its last committed entry.
     pub commit_index: u64,
     /// Its term.
-    pub term: u64,
+    pub term: Term,
     /// Whether it has lost the leader of that term. From the leader itself, this is a resignation.
     pub is_leaderless: bool,
     /// Whether its link to the leader loses packets, or is much slower than those to a majority.

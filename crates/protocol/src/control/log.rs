@@ -17,7 +17,7 @@ use super::statistics::LatencyHistogram;
 use super::{ControlRequest, define_method};
 use crate::lineage::{Lineage, Origin};
 use crate::shard::{ShardMap, ShardMapDelta, ShardMapId, ShardSet};
-use crate::{LeaseId, ProtocolVersion, ReplicaId, ServerId, WriterId};
+use crate::{Epoch, LeaseId, ProtocolVersion, ReplicaId, ServerId, Term, WriterId};
 
 /// Opens a writer session.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub struct OpenedWriter {
     /// The end of the log when the session opened. No fenced writer appends past it.
     pub log_end: Position,
     /// The log's epoch. The session ends with it.
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 /// Closes a writer session.
@@ -57,7 +57,7 @@ pub struct SavedPosition {
     /// The position.
     pub position: Position,
     /// The log's epoch.
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 /// The kind of the problem of a log that has recorded evidence of lost records in its epoch.
@@ -251,7 +251,7 @@ define_method!(ReleaseLease, "release_lease", Reader, ());
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPoint {
     /// The term of the leader that created the entry.
-    pub term: u64,
+    pub term: Term,
     /// The entry's index, from 1.
     pub index: u64,
     /// The end of the log's records.
@@ -280,10 +280,10 @@ define_method!(OfferShardMap, "offer_shard_map", Admin, ());
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinRecovery {
     /// The highest term of any replica.
-    pub highest_term: u64,
+    pub highest_term: Term,
     /// As [`ForceTrust::last_term`].
     #[serde(default)]
-    pub last_term: Option<u64>,
+    pub last_term: Option<Term>,
     /// The addresses of the replicas in that epoch.
     #[serde(default)]
     pub replicas: Vec<MovedReplica>,
@@ -296,7 +296,7 @@ pub struct ForceTrust {
     /// The highest term at the end of any log that the caller has checked. A replica whose log has a
     /// later one refuses, so that a delayed copy begins no further epoch.
     #[serde(default)]
-    pub last_term: Option<u64>,
+    pub last_term: Option<Term>,
 }
 define_method!(ForceTrust, "force_trust", Admin, ());
 
@@ -346,9 +346,9 @@ pub struct ReplicaStatus {
     /// Whether it has been at the end of the saved log within the last second.
     pub is_current: bool,
     /// Its Raft term.
-    pub term: u64,
+    pub term: Term,
     /// The term of its last entry.
-    pub last_term: u64,
+    pub last_term: Term,
     /// The index of its last entry.
     pub last_index: u64,
     /// The end of its log, including records that may not be saved.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use super::define_method;
-use crate::{ServiceError, WriterId};
+use crate::{Epoch, ServiceError, WriterId};
 
 /// The limit on [`MetadataState::value`]. Every log segment starts with a copy of the record.
 pub const MAX_METADATA_VALUE_BYTES: usize = 1 << 20;
@@ -52,7 +52,7 @@ pub struct MetadataSnapshot {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MetadataRecord {
     /// The epoch in which it was set. A forced recovery may have lost later records.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The writer that has set it.
     pub writer: WriterId,
     /// The `sequence` of that request.

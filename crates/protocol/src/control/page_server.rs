@@ -7,9 +7,9 @@ use super::define_method;
 use super::node::ProcessUsage;
 use super::problem::{Problem, Warning};
 use super::statistics::{HotReadPage, ReadStatistics, ReplayStatistics};
-use crate::ServerId;
 use crate::lineage::Origin;
 use crate::shard::{STRIPE_PAGES, ShardId, ShardMap};
+use crate::{Epoch, ServerId};
 
 /// Asks a worker for 1 + the highest block of a file that it holds at a position, or 0.
 /// The file's size is the maximum over workers that together hold every shard.
@@ -21,7 +21,7 @@ pub struct GetFileSize {
     pub position: Position,
     /// As in a page read.
     #[serde(default)]
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The shard map by which the client chose the workers. A worker with another version, or that
     /// cannot answer for all its serving shards, refuses: its answer could miss a shard.
     pub shard_map_version: u64,
@@ -56,7 +56,7 @@ pub struct ListPages {
     pub position: Position,
     /// As in a page read.
     #[serde(default)]
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// 0, or the `next_cursor` of the previous part, from any copy of the shard.
     pub cursor: u32,
 }

@@ -8,7 +8,7 @@ use surgepage_format::Position;
 use super::define_method;
 use super::overrides::ActiveOverrides;
 use crate::lineage::Origin;
-use crate::{ProtocolVersion, WorkerId};
+use crate::{Epoch, ProtocolVersion, WorkerId};
 
 /// A worker's periodic report to the log leader. It drives pushback and trimming.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ pub struct ReportProgress {
     /// The end of the saved log, as far as the worker knows.
     pub saved: Position,
     /// The epoch of the log to which its positions refer.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// Whether the worker holds records that are not part of the current log.
     pub is_diverged: bool,
     /// The origin of `received`, if it is diverged.
@@ -152,7 +152,7 @@ pub struct ProgressReply {
     #[serde(default)]
     pub cluster_version: ProtocolVersion,
     /// The epoch of the log to which the positions refer.
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 /// How far one resource lets the log grow.

@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 
 use super::{ANY_EPOCH, Lineage, Origin, UNKNOWN_TERM};
+use crate::Epoch;
 use crate::planted_bug::PlantedBug;
 
 /// The epoch that owns an archive, and what that epoch has kept of its ancestors.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ArchiveLineage {
-    epoch: u64,
+    epoch: Epoch,
     /// Oldest first. A later one may have forgotten terms that an earlier one has.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     recoveries: Vec<Recovery>,
@@ -35,19 +36,19 @@ struct Recovery {
 }
 
 impl Recovery {
-    fn has_ended_epoch(&self, epoch: u64) -> bool {
+    fn has_ended_epoch(&self, epoch: Epoch) -> bool {
         self.lineage.list_epochs().rev().skip(1).any(|ended| ended == epoch)
     }
 }
 
 impl ArchiveLineage {
     /// Returns the owning epoch, or [`ANY_EPOCH`] if the archive has no owner.
-    pub fn get_epoch(&self) -> u64 {
+    pub fn get_epoch(&self) -> Epoch {
         self.epoch
     }
 
     /// Returns whether `epoch` is an ancestor of the owning epoch.
-    pub fn has_ended_epoch(&self, epoch: u64) -> bool {
+    pub fn has_ended_epoch(&self, epoch: Epoch) -> bool {
         self.recoveries.iter().any(|recovery| recovery.has_ended_epoch(epoch))
     }
 
@@ -113,14 +114,20 @@ impl ArchiveLineage {
 mod tests {
     use super::super::MAX_TERM_COUNT;
     use super::*;
+    use crate::Term;
 
     fn start_terms(lineage: &mut Lineage, terms: impl IntoIterator<Item = (u64, u64, u64)>) {
         for (start, epoch, term) in terms {
-            lineage.start_term(Position(start), Origin { epoch, term });
+            lineage.start_term(Position(start), Origin { epoch: Epoch(epoch), term: Term(term) });
         }
     }
 
-    fn includes_object(archive: &ArchiveLineage, end: u64, epoch: u64, term: u64) -> Option<bool> {
+    fn includes_object(
+        archive: &ArchiveLineage,
+        end: u64,
+        epoch: Epoch,
+        term: Term,
+    ) -> Option<bool> {
         archive.includes_object(Position(end), Some(Origin { epoch, term }))
     }
 
@@ -144,12 +151,16 @@ mod tests {
             // The survivor had unsaved entries of term 3, which these terms had replaced elsewhere.
             (120, 7, 4, Some(false)),
             (120, 7, 2, Some(false)),
-            (80, 7, UNKNOWN_TERM, Some(true)),
-            (81, 7, UNKNOWN_TERM, Some(false)),
+            (80, 7, UNKNOWN_TERM.0, Some(true)),
+            (81, 7, UNKNOWN_TERM.0, Some(false)),
             (900, 8, 77, Some(true)),
             (151, 9, 9, None),
         ] {
-            assert_eq!(includes_object(&archive, end, epoch, term), expected, "{end} {term}");
+            assert_eq!(
+                includes_object(&archive, end, Epoch(epoch), Term(term)),
+                expected,
+                "{end} {term}"
+            );
         }
     }
 
@@ -190,10 +201,10 @@ mod tests {
         start_terms(&mut log, (5000..).take(MAX_TERM_COUNT).map(|start| (start, 8, start)));
         start_terms(&mut log, [(9000, 9, 9000)]);
         archive.advance(&log, Position(300));
-        assert_eq!(includes_object(&archive, 150, 7, 3), Some(true));
-        assert_eq!(includes_object(&archive, 151, 7, 3), Some(false));
-        assert_eq!(includes_object(&archive, 300, 8, 299), Some(true));
-        assert_eq!(includes_object(&archive, 9001, 8, 6023), Some(false));
+        assert_eq!(includes_object(&archive, 150, Epoch(7), Term(3)), Some(true));
+        assert_eq!(includes_object(&archive, 151, Epoch(7), Term(3)), Some(false));
+        assert_eq!(includes_object(&archive, 300, Epoch(8), Term(299)), Some(true));
+        assert_eq!(includes_object(&archive, 9001, Epoch(8), Term(6023)), Some(false));
         let mut lagging_log = lagging_log;
         start_terms(&mut lagging_log, [(9000, 9, 9000)]);
         for log in [&log, &lagging_log] {

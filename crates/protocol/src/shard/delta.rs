@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ServerEntry, ShardCopies, ShardId, ShardMap};
-use crate::{DecodeError, ServerId, WorkerId};
+use crate::{DecodeError, Epoch, ServerId, WorkerId};
 
 /// Identifies a committed shard map. Versions alone can repeat in another epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -12,7 +12,7 @@ pub struct ShardMapId {
     pub version: u64,
     /// [`ShardMap::epoch`].
     #[serde(default)]
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 /// The changes that turn the map `base` into the map `target`.

@@ -12,7 +12,7 @@ use surgepage_format::{PageId, mix_bits};
 
 pub use self::delta::{ShardMapDelta, ShardMapId};
 pub use self::topology::ServingTopology;
-use crate::{ServerId, WorkerId};
+use crate::{Epoch, ServerId, WorkerId};
 
 /// How many consecutive blocks of a file stay on one shard.
 pub const STRIPE_PAGES: u32 = 32;
@@ -85,7 +85,7 @@ pub struct ShardMap {
     pub version: u64,
     /// The log's epoch, for clients that never ask the leader for a position.
     #[serde(default)]
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The page servers, in id order.
     pub servers: Vec<ServerEntry>,
     /// The copies of each shard, indexed by [`ShardId`].

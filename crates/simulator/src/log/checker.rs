@@ -7,7 +7,7 @@ use surgepage_log::entry::{Batch, Entry, LogPoint};
 use surgepage_log::storage::StorageWrite;
 use surgepage_log::{Output, Replica};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{ReplicaId, WriterId};
+use surgepage_protocol::{Epoch, ReplicaId, Term, WriterId};
 
 use super::decode_newer_map;
 use crate::world::World;
@@ -17,10 +17,10 @@ pub struct LogChecker {
     /// Every entry that any replica has considered committed, from index 1.
     committed_entries: Vec<Entry>,
     /// Every entry that any leader has created, by term and index, with its predecessor's term.
-    created_entries: BTreeMap<(u64, u64), (Entry, u64)>,
+    created_entries: BTreeMap<(Term, u64), (Entry, Term)>,
     /// The term of the last entry of each process.
-    last_terms: BTreeMap<Option<u64>, u64>,
-    leaders: BTreeMap<u64, ReplicaId>,
+    last_terms: BTreeMap<Option<u64>, Term>,
+    leaders: BTreeMap<Term, ReplicaId>,
     last_sequences: BTreeMap<WriterId, u64>,
     /// The largest horizon and trim position that any replica has had.
     pub horizon: Position,
@@ -30,7 +30,7 @@ pub struct LogChecker {
     /// The end of the archived log.
     pub archived: Position,
     /// The current epoch, once it has committed an entry.
-    pub epoch: Option<u64>,
+    pub epoch: Option<Epoch>,
     /// The newest committed map.
     pub shard_map: ShardMap,
 }
@@ -98,7 +98,7 @@ impl LogChecker {
     pub fn observe_replica(&mut self, replica: &Replica, output: &Output, world: &mut World) {
         let status = replica.get_status();
         let mut previous_term =
-            self.last_terms.insert(status.incarnation, status.last_term).unwrap_or(0);
+            self.last_terms.insert(status.incarnation, status.last_term).unwrap_or(Term(0));
         if replica.is_leader() {
             let leader = self.leaders.entry(status.term).or_insert_with(|| {
                 world.write_trace(format_args!("replica {} leads term {}", status.id, status.term));

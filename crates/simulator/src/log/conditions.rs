@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use surgepage_format::native::NativeFormat;
 use surgepage_format::{PageId, Position, RecordFormat, RecordSink, Truncation};
+use surgepage_protocol::Epoch;
 use surgepage_protocol::condition::{Condition, Conflict, ConflictCause, Priority};
 
 use super::checker::LogChecker;
@@ -38,7 +39,7 @@ impl Conditions {
     pub fn draw_condition(
         &mut self,
         batch: &Bytes,
-        epoch: u64,
+        epoch: Epoch,
         log: &LogChecker,
     ) -> Option<Arc<Condition>> {
         let random = self.random.as_mut()?;

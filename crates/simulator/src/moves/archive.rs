@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_log::{ArchiveEvent, Replica};
+use surgepage_protocol::Epoch;
 use surgepage_protocol::lineage::{ArchiveLineage, Lineage, Origin};
 
 use super::Site;
@@ -32,11 +33,11 @@ pub struct SimulatedArchive {
     pending_writes: Vec<(Duration, Segment)>,
     pub max_write_millis: u64,
     /// Every epoch that has owned this archive or a lost one.
-    owner_epochs: BTreeSet<u64>,
+    owner_epochs: BTreeSet<Epoch>,
 }
 
 impl SimulatedArchive {
-    pub fn get_owner_epoch(&self) -> u64 {
+    pub fn get_owner_epoch(&self) -> Epoch {
         self.owner.get_epoch()
     }
 
@@ -84,7 +85,7 @@ impl SimulatedArchive {
         })
     }
 
-    pub fn check_was_owner(&self, epoch: u64) {
+    pub fn check_was_owner(&self, epoch: Epoch) {
         assert!(self.owner_epochs.contains(&epoch), "epoch {epoch} serves before it is the owner");
     }
 
@@ -105,7 +106,7 @@ impl SimulatedArchive {
 pub struct Uploader {
     next_step_time: Duration,
     /// The archive's identity and the log's epoch in the last comparison, if that has passed.
-    comparison: Option<(u64, u64)>,
+    comparison: Option<(u64, Epoch)>,
 }
 
 impl Site {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use surgepage_format::Position;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::message::Appended;
 
 use super::host::{Process, encode_batch};
@@ -10,13 +11,13 @@ use super::host::{Process, encode_batch};
 #[derive(Default)]
 pub struct AppendChecker {
     /// The number of each acknowledged batch, by its epoch and its start. All have the same length.
-    batches: BTreeMap<(u64, Position), u64>,
+    batches: BTreeMap<(Epoch, Position), u64>,
     /// The epochs that must acknowledge nothing more.
-    pub ended_epochs: BTreeSet<u64>,
+    pub ended_epochs: BTreeSet<Epoch>,
 }
 
 impl AppendChecker {
-    pub fn add_append(&mut self, epoch: u64, Appended { start, .. }: Appended, number: u64) {
+    pub fn add_append(&mut self, epoch: Epoch, Appended { start, .. }: Appended, number: u64) {
         assert!(
             !self.ended_epochs.contains(&epoch),
             "the ended epoch {epoch} acknowledges {start}"
@@ -26,7 +27,7 @@ impl AppendChecker {
     }
 
     /// Accepts the loss of the batches of `epoch` after `end`, as `--accept-loss-after` does.
-    pub fn accept_loss(&mut self, epoch: u64, end: Position) {
+    pub fn accept_loss(&mut self, epoch: Epoch, end: Position) {
         self.batches.retain(|key, _| key.0 != epoch || key.1 < end);
     }
 

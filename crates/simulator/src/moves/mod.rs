@@ -20,7 +20,7 @@ use std::time::Duration;
 use surgepage_config::{ArchiveConfig, ClusterConfig, LogReplicaConfig, PageServerConfig};
 use surgepage_format::mix_bits;
 use surgepage_log::{Message, Replica, TICK_INTERVAL};
-use surgepage_protocol::ReplicaId;
+use surgepage_protocol::{Epoch, ReplicaId};
 
 use self::archive::SimulatedArchive;
 use self::checker::AppendChecker;
@@ -43,7 +43,7 @@ struct Site {
     archive: SimulatedArchive,
     checker: AppendChecker,
     /// The messages in flight by arrival time and sequence number, each with its host and epoch.
-    messages: BTreeMap<(Duration, u64), (usize, u64, Message)>,
+    messages: BTreeMap<(Duration, u64), (usize, Epoch, Message)>,
     next_number: u64,
     /// The probability of a transient fault in each tick.
     fault_probability: f64,

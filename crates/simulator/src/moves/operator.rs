@@ -145,7 +145,7 @@ impl Site {
             return Err(CommandError::ArchiveHasMore);
         }
         let order = Vec::from_iter(replicas.into_iter().map(|(index, _)| index));
-        let highest_term = statuses.values().map(|status| status.term).fold(0, u64::max);
+        let highest_term = statuses.values().map(|status| status.term).max().unwrap_or_default();
         let mut trust_levels = Vec::new();
         for &index in &order {
             let replica = self.get_replica_mut(index).expect("it runs");

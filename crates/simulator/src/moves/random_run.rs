@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_log::{RefusalReason, Replica, Verdict};
+use surgepage_protocol::Epoch;
 
 use super::Site;
 use super::operator::CommandError;
@@ -142,7 +143,7 @@ impl Site {
     }
 
     /// Checks that the fenced `hosts` of `epoch` serve nothing without the archive, and stops them.
-    fn restart_in_outage(&mut self, hosts: &[usize], epoch: u64) {
+    fn restart_in_outage(&mut self, hosts: &[usize], epoch: Epoch) {
         self.checker.ended_epochs.insert(epoch);
         for &index in hosts {
             self.stop_process(index);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use surgepage_log::{HoldReason, RefusalReason, Verdict};
-use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::{Epoch, ReplicaId};
 
 use super::Site;
 use super::operator::CommandError;
@@ -72,7 +72,7 @@ impl Site {
         old_hosts
     }
 
-    fn get_epoch(&self) -> u64 {
+    fn get_epoch(&self) -> Epoch {
         self.get_replica(self.members[0]).unwrap().get_epoch()
     }
 }

@@ -183,7 +183,8 @@ fn force_recovery(
             replica.offer_shard_map((**map).clone()).expect("the map is this cluster's");
         }
     }
-    let highest_term = replicas.iter().map(|replica| replica.get_status().term).fold(0, u64::max);
+    let highest_term =
+        replicas.iter().map(|replica| replica.get_status().term).max().unwrap_or_default();
     for replica in &mut replicas {
         replica.join_recovery(highest_term).expect("the term is in range");
     }

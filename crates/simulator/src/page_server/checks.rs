@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use surgepage_format::{FileId, Position};
-use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::shard::{ShardId, ShardMap};
+use surgepage_protocol::{Epoch, WorkerId};
 use surgepage_store::{ShardState, Store};
 
 use super::model::PageModel;
@@ -24,7 +24,7 @@ pub struct WorkerChecker {
     /// Whether `loaded_shards` has grown since they were last looked for on the disk.
     pub has_unchecked_shards: bool,
     /// The epoch of the last progress reply to its current process.
-    pub reply_epoch: Option<u64>,
+    pub reply_epoch: Option<Epoch>,
 }
 
 impl WorkerChecker {

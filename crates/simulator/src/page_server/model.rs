@@ -6,6 +6,7 @@ use surgepage_format::native::NativeFormat;
 use surgepage_format::{
     PAGE_SIZE, Page, PageId, Position, RecordFormat, RecordSink, Truncation, compute_checksum,
 };
+use surgepage_protocol::Epoch;
 use surgepage_protocol::page_interval::{PageContent, PageInterval};
 use surgepage_protocol::shard::ShardId;
 
@@ -32,7 +33,7 @@ pub struct PageModel {
 
 /// The log before a forced recovery.
 pub struct LostEpoch {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub pages: PageModel,
     /// The end of the surviving log. The recovery saves its records, even those that were not saved.
     pub surviving_end: Position,
@@ -52,7 +53,13 @@ impl PageModel {
     }
 
     /// Checks the `page` that a reader in `epoch` got for `page_id` at `position`.
-    pub fn check_page(&self, page_id: PageId, position: Position, epoch: u64, page: Option<&[u8]>) {
+    pub fn check_page(
+        &self,
+        page_id: PageId,
+        position: Position,
+        epoch: Epoch,
+        page: Option<&[u8]>,
+    ) {
         let mut lost_epochs =
             std::iter::successors(self.lost_epoch.as_ref(), |lost| lost.pages.lost_epoch.as_ref());
         let lost_epoch = lost_epochs.find(|lost| {

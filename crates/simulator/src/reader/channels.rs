@@ -13,7 +13,7 @@ use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{DecodeError, ServerId, WorkerId};
+use surgepage_protocol::{DecodeError, Epoch, ServerId, WorkerId};
 
 use crate::world::{Address, Socket, World};
 
@@ -124,7 +124,7 @@ impl Channels {
 #[derive(Clone, Copy)]
 pub struct ReadTarget {
     pub position: Position,
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The only server to ask, whatever the shard map says.
     pub server_index: Option<usize>,
 }

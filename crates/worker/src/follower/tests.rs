@@ -14,7 +14,7 @@ use surgepage_protocol::disk_counters::DiskCounters;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::records::RecordsHeader;
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
-use surgepage_protocol::{ServerId, WorkerId};
+use surgepage_protocol::{Epoch, ServerId, Term, WorkerId};
 use surgepage_store::simulated_disk::SimulatedDisk;
 use surgepage_store::{IoRequest, Store, StoreConfig, StoreFile};
 
@@ -153,7 +153,7 @@ fn run_worker(worker: &mut Worker<StubHost>) -> Option<(SourceId, SubscriptionId
 
 #[test]
 fn skipped_position_takes_its_origin_only_from_a_replica_that_has_saved_it() {
-    let origin = Origin { epoch: 7, term: 1 };
+    let origin = Origin { epoch: Epoch(7), term: Term(1) };
     for (replica_saved, expected_origin) in [(Position(50), None), (SAVED, Some(origin))] {
         let (mut worker, mut lineage) = (create_worker(), Lineage::default());
         let (source, id, request) = run_worker(&mut worker).unwrap();
@@ -183,7 +183,7 @@ fn skipped_position_takes_its_origin_only_from_a_replica_that_has_saved_it() {
 fn build_lineage(terms: &[(u64, u64)]) -> Lineage {
     let mut lineage = Lineage::default();
     for &(start, term) in terms {
-        lineage.start_term(Position(start), Origin { epoch: 7, term });
+        lineage.start_term(Position(start), Origin { epoch: Epoch(7), term: Term(term) });
     }
     lineage
 }
@@ -208,6 +208,6 @@ fn later_lineage_of_a_subscription_never_changes_the_origin_of_received_records(
             worker.handle_log_event(source, LogEvent::Failed("the replica has stopped".to_owned()));
             subscription = run_worker(&mut worker);
         }
-        assert_eq!(subscription.unwrap().2.origin, Some(Origin { epoch: 7, term: 1 }));
+        assert_eq!(subscription.unwrap().2.origin, Some(Origin { epoch: Epoch(7), term: Term(1) }));
     }
 }

@@ -4,11 +4,11 @@ use std::time::Instant;
 
 use smallvec::SmallVec;
 use surgepage_format::{FileId, PageId, Position};
-use surgepage_protocol::DecodeError;
 use surgepage_protocol::control::page_server::{GetFileSize, ListPages};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::shard::ShardId;
+use surgepage_protocol::{DecodeError, Epoch};
 use surgepage_store::ReadKind;
 
 use crate::lookahead::Lookahead;
@@ -20,7 +20,7 @@ pub(crate) struct Request {
     /// Where the store reads: `position`, or an earlier one at which the pages are the same.
     pub store_position: Position,
     /// The epoch of the log that `position` belongs to.
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub target: Target,
     /// Whether each page frame ends with the position of its last change.
     pub needs_last_change: bool,
@@ -42,7 +42,7 @@ pub(crate) enum MetadataQuery {
 
 impl Request {
     #[inline]
-    fn new(id: u64, position: Position, epoch: u64, target: Target, now: Instant) -> Self {
+    fn new(id: u64, position: Position, epoch: Epoch, target: Target, now: Instant) -> Self {
         Self {
             id,
             position,

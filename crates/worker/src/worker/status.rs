@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::{FindIndexedPages, WorkerStatus};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::{MemoryHeadroom, ReportProgress};
+use surgepage_protocol::{Epoch, ProtocolVersion};
 use surgepage_store::Store;
 
 use super::Worker;
@@ -23,7 +23,7 @@ impl<H: Host> Worker<H> {
     }
 
     /// Returns the epoch of the log that has last accepted the store's records as its prefix.
-    pub fn get_log_epoch(&self) -> u64 {
+    pub fn get_log_epoch(&self) -> Epoch {
         self.state.log.lineage.get_epoch()
     }
 

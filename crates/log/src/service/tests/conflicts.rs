@@ -112,7 +112,7 @@ fn retry_gets_the_original_decision() {
 #[test]
 fn condition_of_another_epoch_is_refused() {
     let mut log = Fixture::new();
-    let condition = Condition::new(log.replica.get_epoch() + 2, Position(0));
+    let condition = Condition::new(Epoch(log.replica.get_epoch().0 + 2), Position(0));
     let result = log.append(&[(1, WRITE)], Some(condition));
     assert_eq!(result, Err((ConflictCause::ForeignPosition, vec![])));
 }

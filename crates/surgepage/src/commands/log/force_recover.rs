@@ -75,7 +75,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             client.call_replica(replica.id, &offer).await?;
         }
     }
-    let highest_term = replicas.iter().map(|replica| replica.term).fold(0, u64::max);
+    let highest_term = replicas.iter().map(|replica| replica.term).max().unwrap_or_default();
     let last_term = Some(replicas[0].last_term);
     let request = JoinRecovery { highest_term, last_term, replicas: table };
     for replica in &replicas {
@@ -182,16 +182,17 @@ fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> 
 #[cfg(test)]
 mod tests {
     use surgepage_protocol::lineage::Origin;
+    use surgepage_protocol::{Epoch, Term};
 
     use super::*;
 
     #[test]
     fn log_of_an_ended_epoch_is_a_partial_copy_only_inside_its_last_term() {
         let mut old_lineage = Lineage::default();
-        old_lineage.start_term(Position(0), Origin { epoch: 7, term: 1 });
+        old_lineage.start_term(Position(0), Origin { epoch: Epoch(7), term: Term(1) });
         let (mut lineage, mut lost_lineage) = (old_lineage.clone(), old_lineage.clone());
-        lineage.start_term(Position(100), Origin { epoch: 8, term: 1_000_001 });
-        lost_lineage.start_term(Position(50), Origin { epoch: 7, term: 2 });
+        lineage.start_term(Position(100), Origin { epoch: Epoch(8), term: Term(1_000_001) });
+        lost_lineage.start_term(Position(50), Origin { epoch: Epoch(7), term: Term(2) });
         for (own_lineage, log_end, disk_trust, expected) in [
             (&old_lineage, 99, DiskTrust::Stale, true),
             (&old_lineage, 99, DiskTrust::Proven, false),

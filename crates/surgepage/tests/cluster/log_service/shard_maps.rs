@@ -7,7 +7,7 @@ use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::log::{GetShardMap, GetShardMapUpdate, ShardMapUpdate};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::shard::{ServerEntry, ShardMap, ShardMapId};
-use surgepage_protocol::{ReplicaId, ServerId};
+use surgepage_protocol::{Epoch, ReplicaId, ServerId};
 use tokio::time::timeout;
 
 use super::LogCluster;
@@ -47,7 +47,8 @@ async fn large_map_is_sent_as_deltas_and_survives_restarts() {
         let request = GetShardMapUpdate { base: Some(base.get_id()) };
         let update = client.call_replica(id, &request).await.unwrap();
         assert!(serde_json::to_vec(&update).unwrap().len() < 1000);
-        let request = GetShardMapUpdate { base: Some(ShardMapId { epoch: 2, ..base.get_id() }) };
+        let request =
+            GetShardMapUpdate { base: Some(ShardMapId { epoch: Epoch(2), ..base.get_id() }) };
         let update = client.call_replica(id, &request).await.unwrap();
         assert!(update == ShardMapUpdate::Whole(map.clone()));
     }

@@ -1,5 +1,6 @@
 //! Position waits, overload and slow clients.
 
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::control::page_server::{ListPages, WatchLoad, WorkerLoad};
@@ -178,6 +179,6 @@ async fn page_list_is_refused_for_an_epoch_that_the_worker_has_not_joined() {
     let epoch = client.get_shard_map().await.unwrap().epoch;
     let create_request = |epoch| ListPages { shard: ShardId(0), position, epoch, cursor: 0 };
     client.call_worker(WORKER, &create_request(epoch)).await.unwrap();
-    let error = client.call_worker(WORKER, &create_request(epoch + 1)).await.unwrap_err();
+    let error = client.call_worker(WORKER, &create_request(Epoch(epoch.0 + 1))).await.unwrap_err();
     assert!(error.to_string().contains("has not joined log epoch"), "{error}");
 }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
+use surgepage_protocol::Epoch;
 use surgepage_protocol::message::GetPages;
 use surgepage_store::ReadKind;
 
@@ -43,7 +44,7 @@ fn add_client(table: &mut ClientTable, is_full: &Rc<Cell<bool>>, page_count: usi
 
 fn push_requests(table: &mut ClientTable, client: ClientId, page_count: usize) {
     let (position, page_ids) = (Position(0), &[PageId::default().to_bytes()]);
-    let message = GetPages { position, epoch: 0, wait_timeout: Duration::ZERO, page_ids };
+    let message = GetPages { position, epoch: Epoch(0), wait_timeout: Duration::ZERO, page_ids };
     for _ in 0..page_count {
         table.push_request(
             client,
