@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use crate::agent::send_request;
+use crate::conflict::has_conflicting_snapshot;
 use crate::libc;
 use crate::message::Request;
 use crate::postgres::{self, Opaque};
@@ -23,7 +24,7 @@ const LATEST: c_int = 1;
 
 /// The limit on a wait without `statement_timeout`.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-/// When a wait first checks whether the session's own locks block replay. The time then doubles,
+/// When a wait first checks whether the session's own transaction blocks replay. The time then doubles,
 /// because each check takes all locks of the lock manager.
 const FIRST_LOCK_CHECK_TIME: Duration = Duration::from_millis(20);
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(10);
@@ -62,6 +63,7 @@ unsafe extern "C" {
         assign_hook: extern "C" fn(c_int, Opaque),
         show_hook: Opaque,
     );
+    safe fn HoldingBufferPinThatDelaysRecovery() -> bool;
     safe fn IsTransactionOrTransactionBlock() -> bool;
     fn MarkGUCPrefixReserved(prefix: *const c_char);
     safe fn ProcessProcSignalBarrier();
@@ -73,7 +75,8 @@ enum Failure {
     Cancelled,
     LogUnreachable,
     ReplayBehind,
-    ReplayBlocked,
+    /// Replay waits for this resource of the session's transaction.
+    ReplayBlocked(&'static str),
     FixedPosition,
 }
 
@@ -166,14 +169,15 @@ fn wait_for_saved_wal() -> Result<(), Failure> {
             return Err(Failure::FixedPosition);
         }
         target = target.or_else(|| send_request(Request::GetSavedWalEnd, &mut []).ok());
-        let is_blocked = target.is_some() && start_time.elapsed() >= lock_check_time && {
+        let mut blocking_resource = None;
+        if target.is_some() && start_time.elapsed() >= lock_check_time {
             lock_check_time = 2 * start_time.elapsed();
-            is_blocking_replay()
-        };
+            blocking_resource = find_blocking_resource();
+        }
         if target.is_some_and(|target| postgres::GetXLogReplayRecPtr(None) >= target) {
             break;
-        } else if is_blocked {
-            return Err(Failure::ReplayBlocked);
+        } else if let Some(resource) = blocking_resource {
+            return Err(Failure::ReplayBlocked(resource));
         }
         // SAFETY: only this process's signal handlers write the flags. Replay waits at a barrier.
         unsafe {
@@ -192,11 +196,20 @@ fn wait_for_saved_wal() -> Result<(), Failure> {
     Ok(())
 }
 
-/// Returns whether the startup process waits for a lock of this session's transaction.
-fn is_blocking_replay() -> bool {
+/// Returns the resource of this session's transaction for which the startup process waits.
+fn find_blocking_resource() -> Option<&'static str> {
     if !IsTransactionOrTransactionBlock() {
-        return false;
+        None
+    } else if has_conflicting_snapshot() {
+        Some("a snapshot")
+    } else if HoldingBufferPinThatDelaysRecovery() {
+        Some("a buffer pin")
+    } else {
+        has_conflicting_lock().then_some("a lock")
     }
+}
+
+fn has_conflicting_lock() -> bool {
     let locks = crate::locks::list_locks();
     let startup_process_id = get_shared_state().startup_process_id.load(SeqCst);
     let process_id = std::process::id();
@@ -227,13 +240,13 @@ pub fn check_statement() {
         Failure::ReplayBehind => {
             (QUERY_CANCELED, "replay did not reach the end of the log in time")
         }
-        Failure::ReplayBlocked => {
-            (SERIALIZATION_FAILURE, "replay waits for a lock of this transaction")
+        Failure::ReplayBlocked(resource) => {
+            (SERIALIZATION_FAILURE, &*format!("replay waits for {resource} of this transaction"))
         }
         Failure::FixedPosition => (NOT_IN_PREREQUISITE_STATE, "the node is at a fixed position"),
     };
     let next_step = match failure {
-        Failure::ReplayBlocked => "retry the transaction",
+        Failure::ReplayBlocked(_) => "retry the transaction",
         _ => "use another node or 'replica'",
     };
     raise_error_with_code(

@@ -27,4 +27,5 @@ make it stale. The agent makes one call at a time for all sessions, and uses onl
 - A transaction's own lock can block the replay that it waits for. With only a timeout, its `COMMIT` after an `ALTER TABLE` on the primary
   stopped the node's replay for 30 s, and the session was then terminated. The wait now reads the lock table after 20 ms, 40 ms and so on;
   `pg_blocking_pids` failed, because it does not find the startup process. `COMMIT` and `ROLLBACK` then run, and any other statement fails with 40001.
-- A conflict with a snapshot or a buffer pin is in no lock queue, and PostgreSQL does not export its flag, so that wait still ends by a timeout.
+- A conflict with a snapshot or a buffer pin is in no lock queue, and PostgreSQL does not export its flag. So the redo hook publishes the horizon for which it waits,
+  and the session compares its own xmin. For a pin, `HoldingBufferPinThatDelaysRecovery` is exported. Both fail with 40001 as well.

@@ -109,3 +109,28 @@ fn transaction_whose_lock_blocks_replay_does_not_wait_for_replay() -> Result<()>
     reader.run_sql("rollback")?;
     reader.check_rows("select n from t", "2")
 }
+
+#[test]
+fn transaction_whose_snapshot_or_pin_blocks_replay_does_not_wait_for_replay() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cautovacuum=off"])?;
+    let primary = &primary.endpoint;
+    primary.run_sql("create table t as select generate_series(1, 10) n")?;
+    let node = database.start_node(&["--read-node", "-chot_standby_feedback=off"])?;
+    let mut reader = Session::connect(&node.endpoint)?;
+    reader.run_sql(SET_LATEST)?;
+
+    reader.check_rows("begin isolation level repeatable read; select count(*) from t", "10")?;
+    primary.run_sql("delete from t where n > 5; vacuum t; create table u ()")?;
+    let result = reader.run_sql("select count(*) from t");
+    assert_error_contains(result, "replay waits for a snapshot of this transaction");
+    reader.run_sql("rollback")?;
+
+    // The removal of an aborted row conflicts with no snapshot.
+    primary.run_sql("begin; insert into t values (6); rollback; drop table u")?;
+    reader.check_rows("begin; declare c cursor for table t; fetch c", "1")?;
+    primary.run_sql("vacuum t; create table u ()")?;
+    assert_error_contains(reader.run_sql("fetch c"), "waits for a buffer pin of this transaction");
+    reader.run_sql("rollback")?;
+    reader.check_rows("select count(*) from t", "5")
+}
