@@ -114,6 +114,15 @@ Each candidate asks four random page servers for their view of the log every 250
 
 A primary that reaches only some page servers, or not its clients, is therefore not replaced.
 
+## A stopped postmaster
+
+Its sessions still commit, and commits are signs of life. So only the agent's restart after a hang of 30 s replaced it.
+
+| Option | Result |
+|---|---|
+| Commits do not count while probes get no answer | Rejected. A saturated postmaster can take seconds to fork, and a failover would move that load to the next node. |
+| **The agent ends the run if the kernel shows the postmaster as stopped for `--failover-after`, and a successor exists** | Chosen. No load produces that state. A postmaster that hangs in another way still takes 30 s. |
+
 ## A takeover that hangs after its fence
 
 Its reports counted as signs of life for ever. They now count for 60 s after its position last changed. The restore of large unlogged tables shows no progress, and would take every node that long,

@@ -101,6 +101,44 @@ fn nodes_replace_a_killed_hung_or_crashed_primary_and_switch_over() -> Result<()
 }
 
 #[test]
+fn primary_with_a_stopped_postmaster_is_replaced_although_its_sessions_commit() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let (first, second) = (start_node(&database, "a", &[])?, start_node(&database, "b", &[])?);
+    let mut session = Session::connect(&first.endpoint)?;
+    session.run_sql("create table t (n int)")?;
+    kill(read_postmaster_id(&first)?, Signal::SIGSTOP)?;
+    let mut commit_count = 0;
+    wait_until("the session ends", || {
+        let is_committed = session.run_sql("insert into t values (1)").is_ok();
+        commit_count += u32::from(is_committed);
+        Ok(!is_committed)
+    })?;
+    wait_for_roles(&database, "a: read node, b: primary")?;
+    assert!(!first.read_log().contains("has not answered"), "the timeout of a hang has passed");
+    let row_count: u32 = second.endpoint.run_sql("select count(*) from t")?.parse()?;
+    assert!((commit_count..=commit_count + 1).contains(&row_count), "{row_count} rows");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: no node replaces a primary that no client reaches")]
+fn primary_that_no_client_reaches_is_replaced() {
+    let has_taken_over = || -> Result<_> {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
+        // Nothing listens at the primary's address.
+        let reservation = PortReservation::acquire()?;
+        let options = ["--failover-after=1s", "--advertise", &reservation.get_address()];
+        let _first = start_node(&database, "a", &options)?;
+        let second = start_node(&database, "b", &["--failover-after=1s"])?;
+        Ok(second.endpoint.run_sql("select not pg_is_in_recovery() from pg_sleep(5)")? == "t")
+    };
+    assert!(
+        has_taken_over().unwrap(),
+        "known issue: no node replaces a primary that no client reaches"
+    );
+}
+
+#[test]
 fn primary_that_is_cut_off_releases_its_clients() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let first = ProxiedNode::start(&database, &["--role=auto", "--name=a"])?;

@@ -31,6 +31,8 @@ const STORAGE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const STORAGE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// PostgreSQL answers this before it authenticates, and logs no error if the connection then ends.
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+const STATE_FIELD_INDEX: usize = 0;
+const PARENT_FIELD_INDEX: usize = 1;
 
 /// Runs beside a postmaster that listens at `socket_path`.
 pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> Result<()> {
@@ -123,14 +125,23 @@ pub fn extend_serving_deadline(member: &Member, deadline: Instant) {
 fn signal_children(parent_id: Pid, signal: Signal) -> io::Result<()> {
     let parent_id = parent_id.to_string();
     for entry in fs::read_dir("/proc")?.flatten() {
-        if let Ok(id) = entry.file_name().to_string_lossy().parse()
-            && let Ok(text) = fs::read_to_string(entry.path().join("stat"))
-            && let Some((_, fields)) = text.rsplit_once(") ")
-            && fields.split(' ').nth(1) == Some(&parent_id)
+        if let Ok(id) = entry.file_name().to_string_lossy().parse().map(Pid::from_raw)
+            && read_process_field(id, PARENT_FIELD_INDEX).is_some_and(|id| id == parent_id)
         {
             // The process may have ended.
-            let _ = kill(Pid::from_raw(id), signal);
+            let _ = kill(id, signal);
         }
     }
     Ok(())
+}
+
+/// Returns whether a signal or a tracer has stopped the process.
+pub fn is_process_stopped(id: Pid) -> bool {
+    read_process_field(id, STATE_FIELD_INDEX).is_some_and(|state| state.eq_ignore_ascii_case("T"))
+}
+
+/// Returns the field at `index` after the process's name in its `stat` file.
+fn read_process_field(id: Pid, index: usize) -> Option<String> {
+    let text = fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
+    text.rsplit_once(") ")?.1.split(' ').nth(index).map(str::to_owned)
 }

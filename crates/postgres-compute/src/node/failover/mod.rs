@@ -237,11 +237,22 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
 async fn watch_server(context: &NodeContext, capacity_settings: [u32; 5]) -> Result<()> {
     let NodeContext { member, data_directory, .. } = context;
     let hang_timeout = member.failover.map_or(Duration::MAX, |options| options.failover_after);
+    let mut stop_duration = None;
     loop {
         sleep(CHECK_INTERVAL).await;
         let run = member.get_run();
         if run.writer.is_none() {
             check_capacity(data_directory, capacity_settings)?;
+        }
+        // The leader takes the commits of open sessions for signs of life, because a postmaster can
+        // be slow under load. One that is stopped accepts no connection however long it is given.
+        let is_stopped = run.writer.and(run.postmaster_id).is_some_and(health::is_process_stopped);
+        stop_duration = is_stopped
+            .then(|| stop_duration.map_or(Duration::ZERO, |duration| duration + CHECK_INTERVAL));
+        if stop_duration >= Some(hang_timeout)
+            && member.find_reply().is_some_and(|reply| reply.has_successor)
+        {
+            refuse!("the postmaster has been stopped for {hang_timeout:?}");
         }
         if run.hang_duration >= hang_timeout.max(MAX_HANG_DURATION)
             && is_postmaster_ready(data_directory)
