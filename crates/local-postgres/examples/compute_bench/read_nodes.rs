@@ -26,6 +26,18 @@ with changed as (update pgbench_accounts set abalance = abalance + 1
                  where aid between :first + 1 and :first + 1000 returning aid, bid)
 insert into pgbench_history select 0, bid, aid, 1 from changed";
 
+/// Commits 1,000 of pgbench's transactions, in about 450 KB.
+const SMALL_TRANSACTIONS_SCRIPT: &str = "do $$ declare account int; teller int; branch int; begin
+for number in 1..1000 loop
+    set local synchronous_commit = off;
+    account := random(1, 2000000); teller := random(1, 200); branch := random(1, 20);
+    update pgbench_accounts set abalance = abalance + 1 where aid = account;
+    update pgbench_tellers set tbalance = tbalance + 1 where tid = teller;
+    update pgbench_branches set bbalance = bbalance + 1 where bid = branch;
+    insert into pgbench_history values (teller, branch, account, 1, now());
+    commit;
+end loop; end $$";
+
 /// Measure the lag of read nodes while the primary's WAL rate rises
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,13 +56,17 @@ pub struct Arguments {
     /// The transactions that the nodes must catch up with in the last step
     #[arg(long, default_value_t = 2000)]
     backlog: u32,
+    /// Replace each bulk transaction by 1,000 of pgbench's
+    #[arg(long)]
+    small_transactions: bool,
 }
 
 pub async fn run(database: &LocalDatabase, arguments: &Arguments) -> Result<()> {
     let primary = database.start_node(&["-cshared_buffers=2GB", WAL_SIZE_OPTION])?;
     crate::load_tables(&primary.endpoint, SCALE)?;
     let script_path = primary.endpoint.socket_directory.join(SCRIPT_NAME);
-    std::fs::write(&script_path, SCRIPT)?;
+    let script = if arguments.small_transactions { SMALL_TRANSACTIONS_SCRIPT } else { SCRIPT };
+    std::fs::write(&script_path, script)?;
     let options = [
         "--read-node",
         "-cio_workers=2",
