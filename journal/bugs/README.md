@@ -255,6 +255,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [The loss of a shutdown's snapshot emptied unlogged tables without an error](postgres/bug-lost-shutdown-snapshot-empties-unlogged-tables.md)
 - [Nothing created `hosts/HOST` for an added page server or a moved replica](postgres/bug-new-host-has-no-files.md)
 - [A delayed metadata snapshot of lost WAL stopped every later primary](postgres/bug-old-primary-publishes-lost-metadata.md)
+- [A read node of 0.2.0 gets WAL without full-page images](postgres/bug-old-read-node-gets-wal-without-images.md)
 - [`import --online` zeroed a live page under a trailing hole](postgres/bug-online-import-zeroes-last-hole.md)
 - [A copy without holes turned unwritten pages into zero pages](postgres/bug-ops-import-ignores-changed-holes.md)
 - [Pages imported into a started cluster read as unwritten](postgres/bug-ops-import-into-started-cluster.md)

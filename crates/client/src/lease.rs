@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::ProtocolVersion;
-use surgepage_protocol::control::holders::{
-    HOLDER_VERSION_SEPARATOR, Holder, MAX_DESCRIPTION_BYTES, WithHolder,
-};
+use surgepage_protocol::control::holders::{Holder, MAX_DESCRIPTION_BYTES, WithHolder};
 use surgepage_protocol::control::log::{AcquireLease, ReleaseLease};
 use surgepage_protocol::{LeaseId, ServiceError};
 use tokio::time::Instant;
@@ -64,8 +62,7 @@ impl Client {
     pub fn describe_holder() -> Holder {
         let (process_id, host, program) = (std::process::id(), get_host_name(), get_program_name());
         let version = ProtocolVersion::CURRENT;
-        let mut description =
-            format!("pid {process_id} on {host} ({program}){HOLDER_VERSION_SEPARATOR}{version}");
+        let mut description = format!("pid {process_id} on {host} ({program}), protocol {version}");
         description.retain(|character| !character.is_control());
         description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
         Holder { description, ..Holder::default() }

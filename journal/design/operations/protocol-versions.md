@@ -49,7 +49,7 @@ The second did: after a clean shutdown of a 0.3.0 primary, a 0.2.0 primary start
 | Refuse every exclusive writer of version 1 after the raise | It breaks programs of 0.2.0, and the restart of a primary that is not upgraded yet. |
 | **Refuse it while the log has a metadata record** | Only a writer of 0.3.0 sets one. |
 
-A read node of 0.2.0 looks like any other reader, so it is not refused, and can start with older settings and access rules.
+A read node of 0.2.0 looks like any other subscriber, so [all of those are refused](../postgres/postgres-full-page-writes.md#read-nodes-of-020) from then on. That refusal now reaches a primary of 0.2.0 first.
 
 ## Error text
 

@@ -13,7 +13,6 @@ checkpoint every 30 s, pgbench wrote 10,184 bytes a transaction instead of 549, 
 | Where does a consumer wait? | In the authentication hook of a physical replication connection, and before `pg_create_physical_replication_slot`. The primary turns images on, switches the segment, since streams start at its first byte, and starts a checkpoint, since slots and a read node's backups start at one. | Replication commands have no hook. |
 | And `wal_keep_size`? | It counts as a consumer, since its purpose is a standby without a slot. | |
 | How does a read node ask? | With a second lease, which outlasts the node by 30 s and shows in `leases list`. | A new replicated field, for one bit. |
-| And a read node of 0.2.0, after a failover during the upgrade? | Its standby silently got WAL without images, so its lease counts as a consumer. That lease looks like any other of 0.2.0, so all of those count: their holders state no protocol version. Images were always on in 0.2.0. | Counting only leases with an xmin missed a node with `hot_standby_feedback = off`. |
 | How does a new primary know? | Images that were on stay on, as if a consumer had just left. The first primary after an import or a restore has no such predecessor. | |
 | What does an explicit `full_page_writes` mean? | What it means on stock, so existing configurations keep their behavior. | |
 
@@ -42,6 +41,21 @@ stopped the standbys of a paused or delayed node.
 A backup without a primary, or at a fixed position, cannot be allowed in WAL without images. Its pages are newer than its checkpoint, which is
 the [crash](../../bugs/postgres/bug-pgmove-read-node-backup-crashes-stock.md) that images prevent. It would need a checkpoint that the log lacks.
 A node at a fixed position requests no images: it removes no WAL, so one attempt at a backup kept them on until the node stopped.
+
+## Read nodes of 0.2.0
+
+Such a node states no demand and refuses no stream. At first every lease of a 0.2.0 client counted as a consumer. That left a
+[node that lost its lease](../../bugs/postgres/bug-old-read-node-gets-wal-without-images.md), or that started while images were off.
+
+| Option | Verdict |
+|---|---|
+| Images stay on in every cluster that has run 0.2.0 | Nothing durable shows that no such node can return, so they would never go off. |
+| The leader refuses its next lease | The node gets the WAL before that reply. |
+| Replicas serve it while an old lease exists, and the leader grants no new one | It spares running nodes. But a list of leases is not committed, so the primary could see an end that a change of leader undoes. |
+| Replicas look for the record that turns images off | PostgreSQL's WAL parser in the fan-out, only for old programs. |
+| **Replicas end the subscriptions of 0.2.0 once the log has a metadata record, and a primary keeps images on until it has committed one** | Chosen. The record precedes any WAL without images in one log, so there is no race. It removed the rule about leases. |
+
+The cost: a read node or another subscriber of 0.2.0 exits when the first upgraded primary takes over. The upgrade order already put them first.
 
 ## A wrong test
 

@@ -79,6 +79,7 @@ async fn serve_connection(
     }
     let mut subscriber = SubscriptionSession::default();
     subscriber.backlog_limit = (!incoming.is_from_node()).then(|| backlog_limit.clone());
+    subscriber.is_outdated = !incoming.version.is_at_least(ProtocolVersion::V0_3);
     let mut connection = match incoming.finish_handshake().await {
         Ok(connection) => connection,
         Err(error) => return error,

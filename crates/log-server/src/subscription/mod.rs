@@ -74,14 +74,28 @@ fn create_fanout(
 }
 
 /// Updates the frames' header fields, announces a new term, and ends the subscriptions of earlier
-/// epochs. Call it between reading entries and pushing them.
+/// epochs and those that need full-page images. Call it between reading entries and pushing them.
 fn update_progress(handle: &LogHandle, fanout: &mut Fanout<Target>) {
-    let origin = handle.inspect_replica(|replica| {
+    let (origin, has_metadata) = handle.inspect_replica(|replica| {
         fanout.set_progress(replica.get_log().get_progress());
-        replica.get_log().get_state().get_lineage().get_newest_origin().unwrap_or_default()
+        let state = replica.get_log().get_state();
+        (
+            state.get_lineage().get_newest_origin().unwrap_or_default(),
+            state.get_metadata().is_some(),
+        )
     });
-    for subscriber in fanout.remove_subscribers(|target| !target.follow_origin(handle, origin)) {
-        subscriber.target.send_error(&ServiceError::unavailable("the log began a new epoch"));
+    // A PostgreSQL primary omits full-page images only after it has committed its metadata.
+    let is_refused = |target: &Target| has_metadata && target.needs_images;
+    for Subscriber { target, .. } in fanout
+        .remove_subscribers(|target| is_refused(target) || !target.follow_origin(handle, origin))
+    {
+        target.send_error(&match is_refused(&target) {
+            true => ServiceError::invalid(
+                "the subscriber has protocol version 1, and the WAL of an upgraded primary can lack \
+                 full-page images; upgrade it as docs/upgrading.md describes",
+            ),
+            false => ServiceError::unavailable("the log began a new epoch"),
+        });
     }
 }
 

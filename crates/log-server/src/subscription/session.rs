@@ -43,6 +43,8 @@ pub(crate) struct SubscriptionSession {
     is_multiplexed: bool,
     /// See [`Target::backlog_limit`].
     pub backlog_limit: Option<Arc<BacklogLimit>>,
+    /// Whether the peer's release precedes 0.3.0.
+    pub is_outdated: bool,
 }
 
 impl SubscriptionSession {
@@ -120,6 +122,7 @@ impl SubscriptionSession {
             sent_bytes: self.is_multiplexed.then_some(0),
             has_advanced: false,
             is_live: false,
+            needs_images: self.is_outdated && shards.is_none(),
             backlog_limit: self.backlog_limit.clone(),
             deferred_bytes: 0,
             deferral_time: None,

@@ -87,6 +87,9 @@ pub(super) struct Target {
     /// Whether the caller's thread writes the frames. A catch-up cohort instead queues them, since
     /// one thread is too slow for the sockets of all partitions.
     pub is_live: bool,
+    /// Whether the subscriber may be a PostgreSQL read node of release 0.2.0, which would pass WAL
+    /// without full-page images on to stock standbys.
+    pub needs_images: bool,
     /// Present for a client. A node's subscription never waits for another's.
     pub backlog_limit: Option<Arc<BacklogLimit>>,
     /// The size of the log for which that limit had no room.

@@ -4,15 +4,13 @@
 use std::time::Duration;
 
 use surgepage_client::{Client, ClientError, LeaseId};
-use surgepage_protocol::control::holders::{
-    HOLDER_VERSION_SEPARATOR, LeaseEntry, ListLeases, WithHolder,
-};
+use surgepage_protocol::control::holders::{LeaseEntry, ListLeases, WithHolder};
 use surgepage_protocol::control::log::AcquireLease;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::lease::{READ_NODE_HOLDER_PREFIX, describe_holder};
+use super::lease::describe_holder;
 
 const HOLDER_PREFIX: &str = "full-page images for ";
 const LEASE_DURATION: Duration = Duration::from_secs(30);
@@ -96,11 +94,6 @@ async fn poll_demand(client: &Client, demand: watch::Sender<Option<bool>>) {
     }
 }
 
-/// A read node of release 0.2.0 neither reports its consumers nor refuses them, and its lease looks
-/// like that of any client of that release. So all of those count.
 fn is_demand(lease: &LeaseEntry) -> bool {
-    let holder = lease.holder.as_deref().unwrap_or_default();
-    holder.starts_with(HOLDER_PREFIX)
-        || !(holder.starts_with(READ_NODE_HOLDER_PREFIX)
-            || holder.contains(HOLDER_VERSION_SEPARATOR))
+    lease.holder.as_ref().is_some_and(|holder| holder.starts_with(HOLDER_PREFIX))
 }

@@ -15,7 +15,7 @@ use super::NodeContext;
 use crate::error::{Result, refuse};
 use crate::replication::sender::Feedback;
 
-pub const READ_NODE_HOLDER_PREFIX: &str = "read node ";
+const HOLDER_PREFIX: &str = "read node ";
 const LEASE_DURATION: Duration = Duration::from_secs(30);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -92,7 +92,7 @@ impl ReaderLease {
     async fn send_renewal(&mut self, client: &Client, tag: Option<u64>) -> Result<(), ClientError> {
         let request =
             AcquireLease { lease: self.id, position: self.position, duration: LEASE_DURATION, tag };
-        let request = WithHolder { request, holder: describe_holder(READ_NODE_HOLDER_PREFIX) };
+        let request = WithHolder { request, holder: describe_holder(HOLDER_PREFIX) };
         self.id = Some(client.call_leader(&request).await?);
         Ok(())
     }

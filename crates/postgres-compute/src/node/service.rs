@@ -168,6 +168,8 @@ impl Service {
                     self.image_demand.report_demand(has_demand);
                     0
                 }
+                // Until then the log serves read nodes of release 0.2.0, which state no demand.
+                Request::GetImageDemand if !self.context.state_log.has_log_record() => 1,
                 Request::GetImageDemand => {
                     self.image_demand.get_demand().map_or(FAILURE, u64::from)
                 }

@@ -5,6 +5,8 @@
 //! servers of release 0.2.0 run.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use surgepage_format::Position;
@@ -34,6 +36,14 @@ pub struct StateLog {
     saved: watch::Sender<Option<LoggedState>>,
     /// The last version that the node has uploaded. It is locked during an upload.
     archived_version: Mutex<Option<StateVersion>>,
+    has_log_record: AtomicBool,
+}
+
+impl StateLog {
+    /// Returns whether this node has committed a metadata record to the log.
+    pub fn has_log_record(&self) -> bool {
+        self.has_log_record.load(SeqCst)
+    }
 }
 
 #[derive(Default)]
@@ -189,6 +199,7 @@ impl Session {
             };
             context.client.call_leader(&request).await?;
             self.has_committed_snapshots = true;
+            context.state_log.has_log_record.store(true, SeqCst);
         }
         context.state_log.saved.send_replace(Some(logged));
         Ok(())

@@ -138,9 +138,6 @@ pub struct WriterEntry {
 pub struct ListLeases {}
 define_method!(ListLeases, "list_leases", Reader, Vec<LeaseEntry>);
 
-/// What precedes the protocol version in a [`Holder::description`]. Release 0.2.0 states none.
-pub const HOLDER_VERSION_SEPARATOR: &str = ", protocol ";
-
 /// A lease that has not ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LeaseEntry {

@@ -1,14 +1,9 @@
 //! Full-page images, which a primary writes only for stock consumers.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
-use surgepage_client::Client;
 use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Endpoint, TemporaryServer};
-use surgepage_protocol::control::holders::{Holder, WithHolder};
-use surgepage_protocol::control::log::AcquireLease;
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -199,27 +194,21 @@ fn node_at_a_fixed_position_requests_no_images() -> Result<()> {
 }
 
 #[test]
-fn lease_of_a_read_node_of_release_0_2_0_keeps_images_on() -> Result<()> {
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
-    let primary = database.start_node(&[])?;
-    primary.endpoint.run_sql(CREATE_TABLE)?;
-    let _runtime_guard = database.runtime.enter();
-    let client = Client::new(database.cluster.get_config())?;
-    let position = database.runtime.block_on(client.get_saved_position())?;
-    let duration = Duration::from_secs(300);
-    let _current_lease = database.runtime.block_on(client.acquire_lease(position, duration))?;
-    wait_until_off(&primary.endpoint)?;
-    // With `hot_standby_feedback = off`, the lease has no xmin.
-    for tag in [Some(primary.endpoint.run_sql("select pg_current_xact_id()")?.parse()?), None] {
-        let request = AcquireLease { lease: None, position, duration, tag };
-        let description = "pid 7 on host (surgepage)".to_owned();
-        let request = WithHolder { request, holder: Holder { description, ..Holder::default() } };
-        let lease = database.runtime.block_on(client.call_leader(&request))?;
-        wait_until("images are on", || has_images(&primary.endpoint))?;
-        database.runtime.block_on(client.release_lease(lease))?;
+#[should_panic(expected = "known issue: a backup without a primary is refused")]
+fn read_node_without_a_primary_gives_a_backup() {
+    let take_backup = || -> Result<_> {
+        let Some(database) = TestDatabase::create(|_| {})? else { return Ok(false) };
+        let primary = database.start_node(&[])?;
+        primary.endpoint.run_sql(CREATE_TABLE)?;
         wait_until_off(&primary.endpoint)?;
-    }
-    Ok(())
+        drop(primary);
+        let read_node = database.start_node(&["--read-node"])?;
+        match take_standby_backup(&read_node.endpoint) {
+            Err(error) if format!("{error:#}").contains("full_page_writes=off") => Ok(false),
+            result => result.map(|_| true),
+        }
+    };
+    assert!(take_backup().unwrap(), "known issue: a backup without a primary is refused");
 }
 
 #[test]

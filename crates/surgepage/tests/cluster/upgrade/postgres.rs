@@ -11,6 +11,7 @@ use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{
     BIN_DIRECTORY_VARIABLE, Endpoint, Installation, TemporaryServer, run_command,
 };
+use surgepage_protocol::control::holders::ListLeases;
 
 use super::{PREVIOUS_RELEASE, UpgradedCluster};
 use crate::archive::wait_until_archived;
@@ -29,16 +30,16 @@ update pgbench_branches set bbalance = bbalance + :delta where bid = 1;
 insert into pgbench_history (tid, bid, aid, delta) values (1, 1, :aid, :delta);
 end;";
 
-struct UpgradedDatabase {
-    cluster: UpgradedCluster,
-    installation: Installation,
+pub(super) struct UpgradedDatabase {
+    pub(super) cluster: UpgradedCluster,
+    pub(super) installation: Installation,
     /// The directory of `transfer.sql`, which the server's account can read.
     source: TemporaryServer,
 }
 
 impl UpgradedDatabase {
     /// Imports a ledger with the binary of `release`, and starts that release's nodes.
-    fn create(release: &str) -> Option<Self> {
+    pub(super) fn create(release: &str) -> Option<Self> {
         let installation = Installation::find_for_test()?;
         let mut source = TemporaryServer::start_new(&installation, &[]).unwrap();
         source.endpoint.run_program("pgbench", &["--initialize"]).unwrap();
@@ -55,7 +56,11 @@ impl UpgradedDatabase {
     }
 
     /// Creates a `postgres start` command. Its small caches leave most reads to the page servers.
-    fn create_start_command(&self, binary: impl AsRef<Path>, arguments: &[&str]) -> Command {
+    pub(super) fn create_start_command(
+        &self,
+        binary: impl AsRef<Path>,
+        arguments: &[&str],
+    ) -> Command {
         let mut command = self.cluster.create_command(binary, &["postgres", "start"]);
         command.args(arguments).arg("--set=shared_buffers=1MB");
         command.env(BIN_DIRECTORY_VARIABLE, &self.installation.bin_directory);
@@ -63,13 +68,13 @@ impl UpgradedDatabase {
         command
     }
 
-    fn start_node(&self, binary: impl AsRef<Path>, arguments: &[&str]) -> NodeProcess {
+    pub(super) fn start_node(&self, binary: impl AsRef<Path>, arguments: &[&str]) -> NodeProcess {
         let command = self.create_start_command(binary, arguments);
         NodeProcess::start(command, &self.installation).unwrap_or_else(|error| panic!("{error}"))
     }
 
     /// Returns a function that commits transfers on `primary`, and returns their count.
-    fn prepare_transfers(&self, primary: &NodeProcess) -> impl Fn() -> u64 + use<> {
+    pub(super) fn prepare_transfers(&self, primary: &NodeProcess) -> impl Fn() -> u64 + use<> {
         let endpoint = primary.endpoint.clone();
         let file = format!("--file={}/transfer.sql", self.source.directory.path().display());
         move || {
@@ -79,7 +84,7 @@ impl UpgradedDatabase {
     }
 }
 
-fn stop_node(node: &mut NodeProcess) {
+pub(super) fn stop_node(node: &mut NodeProcess) {
     node.send_signal(Signal::SIGTERM);
     assert!(node.wait_for_exit().unwrap().success(), "{}", node.read_log());
 }
@@ -239,4 +244,68 @@ async fn primary_of_the_previous_release_cannot_replace_an_upgraded_one() {
         Err(error) => assert!(error.to_string().contains("protocol version 1"), "{error}"),
     }
     assert_eq!(database.start_node(BINARY, &[]).endpoint.run_sql(query).unwrap(), "1|7MB");
+}
+
+/// Lets `primary` remove its WAL, and returns whether its next checkpoint has full-page images.
+fn has_images_after_wal_removal(primary: &Endpoint) -> bool {
+    let script = "insert into pgbench_history default values; select pg_switch_wal(); checkpoint;
+                  select pg_sleep(0.3); checkpoint";
+    primary.run_sql(script).unwrap();
+    primary.run_sql("select full_page_writes from pg_control_checkpoint()").unwrap() == "t"
+}
+
+/// Such a node would pass that WAL on to a stock standby.
+#[tokio::test]
+async fn read_node_of_the_previous_release_gets_no_wal_without_images() {
+    const REFUSAL: &str = "can lack full-page images; upgrade it";
+    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
+    let (cluster, old_binary) = (&database.cluster, &database.cluster.old_binary);
+    stop_node(&mut database.start_node(old_binary, &[]));
+    cluster.old.stop_all().await.unwrap();
+    cluster.start_current_nodes().await;
+    cluster.wait_for_current_version().await;
+    let mut read_node = database.start_node(old_binary, &["--read-node"]);
+    // The node loses its lease, as in a long pause.
+    read_node.send_signal(Signal::SIGSTOP);
+    let primary = database.start_node(BINARY, &[]);
+    let client = cluster.connect();
+    wait_until("images are off", async || {
+        for lease in client.call_leader(&ListLeases {}).await.unwrap() {
+            client.release_lease(lease.id).await.unwrap();
+        }
+        (!has_images_after_wal_removal(&primary.endpoint)).then_some(())
+    })
+    .await;
+    let lsn = primary.endpoint.run_sql("select checkpoint_lsn from pg_control_checkpoint()");
+    let query = format!("select pg_last_wal_receive_lsn() > '{}'", lsn.unwrap());
+    read_node.send_signal(Signal::SIGCONT);
+    wait_until("the log refuses the read node", async || {
+        let has_wal = read_node.endpoint.run_sql(&query).is_ok_and(|row| row == "t");
+        assert!(!has_wal, "the read node has WAL without images");
+        read_node.read_log().contains(REFUSAL).then_some(())
+    })
+    .await;
+    assert!(!read_node.wait_for_exit().unwrap().success());
+
+    let result = read_node.restart(database.create_start_command(old_binary, &["--read-node"]));
+    assert!(result.is_err_and(|error| error.to_string().contains(REFUSAL)));
+    read_node.restart(database.create_start_command(BINARY, &["--read-node"])).unwrap();
+    read_node.endpoint.wait_for_replay(&primary.endpoint).unwrap();
+}
+
+/// Log replicas of the previous release would serve any read node.
+#[tokio::test]
+async fn primary_writes_images_until_the_cluster_is_upgraded() {
+    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
+    let (cluster, primary) = (&database.cluster, database.start_node(BINARY, &[]));
+    for _ in 0..5 {
+        assert!(has_images_after_wal_removal(&primary.endpoint));
+    }
+    for node in cluster.current.list_nodes() {
+        cluster.upgrade_node(node).await;
+    }
+    wait_until("images are off", async || {
+        (!has_images_after_wal_removal(&primary.endpoint)).then_some(())
+    })
+    .await;
 }
