@@ -83,7 +83,7 @@ pub enum ArchiveError {
     #[error(
         "the only source of shard {} at position {requested} is a snapshot of 0.1.0 or 0.1.1, which \
          may lack pages; use a position after the upgrade, or set accept_unverified_snapshots = true \
-         in [archive] and check the result as docs/upgrading.md describes",
+         in [archive] and check the result as CHANGELOG.md describes",
         shard.0
     )]
     UnverifiedSnapshot { shard: ShardId, requested: Position },

@@ -1,4 +1,14 @@
 //! The condition of a conditional append, and the leader's refusal.
+//!
+//! In an append frame, these little-endian fields precede the expected start:
+//!
+//! | Type | Field |
+//! |---|---|
+//! | `u64` | `0xfffffffffffffffe` |
+//! | 2 `u64` | The session's epoch, and `unchanged_since` |
+//! | 2 `u64` | The [`Priority`], with all bits set outside a transaction |
+//! | `u32` | For how many microseconds a refusal reserves the checked pages, or 0 |
+//! | 2 `u32` | The lengths of `read_pages` and `unchecked_pages`, whose page ids follow |
 
 use std::fmt;
 use std::time::Duration;

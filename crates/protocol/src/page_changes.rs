@@ -2,6 +2,16 @@
 //!
 //! A frame has at most one entry, whose payload is a sequence of `Item`s in postcard encoding. It
 //! depends on no other frame, and may begin with changes that precede the frame's `start`.
+//!
+//! Each item is a tag, the distance from the previous item's position and a block number, as LEB128
+//! numbers. That position, the current file and 256 slots are 0 at the start of a payload.
+//!
+//! | Tag | Further fields | Change |
+//! |---|---|---|
+//! | 0 | | A block of the current file |
+//! | 1 | A slot's byte | A block of that slot's file, which becomes the current one |
+//! | 2 | A slot's byte, a file as LEB128 | The same, after the file is stored in the slot |
+//! | 3 | The first and the last file as LEB128 | A truncation to that block count |
 
 use serde::{Deserialize, Serialize};
 use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation};

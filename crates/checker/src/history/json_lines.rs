@@ -1,4 +1,18 @@
 //! The JSON Lines history format of `docs/workloads.md`, for other test harnesses.
+//!
+//! Resolve an append with an unknown outcome first, by a retry with the same sequence number.
+//!
+//! | Type | Field | Meaning |
+//! |---|---|---|
+//! | `append` | `client`, `start`, `end` | The writer, as a number, and the acknowledged positions. |
+//! | | `batch` | The native records, in hex. |
+//! | | `sent_micros` | Optional: when it was first sent. |
+//! | `read` | `client`, `file`, `block`, `position` | The request. `file` is a decimal string. |
+//! | | `outcome` | `{"page": CRC-32C of the page}`, `"absent"`, `{"not_yet_received": received}`, `{"too_old": oldest readable}` or `"failed"`. |
+//! | | `answered_micros`, `duration_micros` | Optional: when the answer arrived, and how long it took. Clocks must agree within 250 ms. |
+//! | `settings` | `log_start` | Optional: the history holds every append after this position. It enables the checks for gaps and for pages past the log's end. |
+//! | | `has_read_back` | Optional: every written page was read at the end, so an unread one counts as lost. |
+//! | | `history_micros`, `position_wait_timeout_micros` | Optional: the cluster's settings, against which refusals are checked. |
 
 use std::error::Error;
 use std::io::BufRead;
