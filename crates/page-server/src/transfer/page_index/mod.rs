@@ -4,6 +4,7 @@
 //! turn if it makes no progress. Two builders only duplicate work, so they need no lock.
 
 mod level;
+mod log_rate;
 mod scrub;
 mod throttle;
 
