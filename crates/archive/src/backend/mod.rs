@@ -40,6 +40,9 @@ pub const MAX_SMALL_REQUESTS_IN_FLIGHT: usize = 64;
 /// bytes at this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 128 << 10;
 
+/// A reply's stated length is trusted up to this size.
+const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
+
 /// How long a request is retried after its first failure, unless the caller sets another time.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -241,7 +244,15 @@ impl Backend {
         let options = GetOptions::new().with_range(range.clone());
         match wait_for_reply(timeout, self.store.get_opts(path, options)).await {
             Ok(reply) if self.directory.is_some() => Ok(reply.bytes().await?),
-            Ok(reply) => Ok(collect_items(timeout, reply.into_stream()).await?.concat().into()),
+            Ok(reply) => {
+                let byte_count = (reply.range.end - reply.range.start).min(MAX_PREALLOCATED_BYTES);
+                let (mut body, mut chunks) =
+                    (Vec::with_capacity(byte_count as usize), reply.into_stream());
+                while let Some(chunk) = wait_for_reply(timeout, chunks.try_next()).await? {
+                    body.extend_from_slice(&chunk);
+                }
+                Ok(body.into())
+            }
             Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {
                 self.confirm_absence(path, timeout).await?;
                 Err(ArchiveError::Missing { object: path.to_string() })

@@ -142,18 +142,14 @@ impl IndexWriter {
         mut is_paused: watch::Receiver<bool>,
     ) -> Result<(), ArchiveError> {
         let (Self { reader, options }, range) = (self, run.range);
-        let (archive, mut parts) = (reader.get_archive(), reader.list_parts(range).await?);
+        let (archive, parts) = (reader.get_archive(), reader.list_parts(range).await?);
         if parts.iter().map(LogPart::count_unindexed_bytes).sum::<u64>() > get_level_bytes(0) {
             let SegmentRange { start, end } = range;
             let reason = format!("a run between the positions {start} and {end} was deleted");
             return Err(ArchiveError::Invalid(reason));
         }
-        if !range.start.0.is_multiple_of(get_level_bytes(0)) {
-            // The highest blocks of the run must not depend on earlier log.
-            parts.iter_mut().for_each(|part| part.skip_to(range.start));
-        }
         let open_part = async |part: &LogPart| {
-            let log = reader.load_part(part).await?;
+            let log = reader.sort_part(part).await?;
             Ok::<_, ArchiveError>((Cursor::open(archive, &log).await?, part.window, log))
         };
         let (mut inputs, mut truncations) = (Vec::new(), Vec::new());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation};
 
-use super::{BlockPointer, EntryKind, EntryList, Key, RunName, get_level_bytes};
+use super::{BlockPointer, EntryKind, EntryList, Key, RunName};
 use crate::SegmentRange;
 
 /// The records and the truncations of one range of the log.
@@ -56,15 +56,13 @@ pub struct LogSorter {
     truncations: Vec<(Position, Truncation)>,
     /// See [`EntryKind::HighestBlock`].
     block_counts: BTreeMap<FileId, u64>,
-    /// Where the next run can start, which must not depend on earlier entries.
-    chunk_end: Position,
 }
 
 impl LogSorter {
     /// Creates a sorter for the records in `window`.
     pub fn new(window: SegmentRange) -> Self {
-        let (entries, truncations, block_counts, chunk_end) = Default::default();
-        Self { window, entries, truncations, block_counts, chunk_end }
+        let (entries, truncations, block_counts) = Default::default();
+        Self { window, entries, truncations, block_counts }
     }
 
     /// Returns the log from the window's start up to `end`, which must be complete.
@@ -82,11 +80,6 @@ impl RecordSink for LogSorter {
     fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
         if !self.window.contains(position) {
             return;
-        }
-        if position > self.chunk_end {
-            let chunk_end = position.0.checked_next_multiple_of(get_level_bytes(0));
-            self.chunk_end = chunk_end.map_or(Position::MAX, Position);
-            self.block_counts.clear();
         }
         self.entries.push_parts(Key::for_page(page_id), position, EntryKind::Record, payload_parts);
         let block_count = self.block_counts.entry(page_id.file).or_default();

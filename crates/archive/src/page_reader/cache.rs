@@ -24,7 +24,7 @@ pub(super) enum CacheKey {
     Entries(u64, u32, u64),
     /// The segments that follow a position.
     Segments(Position),
-    SortedSegments(SegmentRange),
+    UnindexedLog(SegmentRange),
     Manifest(u64),
     SnapshotBlock(u64, u32, u64),
     SnapshotExtents(u64, u32, u64),

@@ -11,8 +11,9 @@ use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
-use super::{FileTruncations, LogPart, PageReader};
-use crate::page_index::{Cursor, EntryKind, Key, SortedEntries, SortedLog, get_level_bytes};
+use super::unindexed_log::FileChange;
+use super::{FileTruncations, LoadedPart, LogPart, PageReader};
+use crate::page_index::{Cursor, EntryKind, Key, SortedLog};
 use crate::source::convert_shards;
 use crate::{ArchiveError, Extent, SegmentRange};
 
@@ -136,26 +137,37 @@ impl PageReader {
         log: &QueryLog<'_>,
     ) -> Result<(Vec<(Position, u64)>, FileTruncations), ArchiveError> {
         let searches = stream::iter(0..log.parts.len() + log.tail.len()).map(async |index| {
-            let sorted = self.load_query_part(log, index).await?;
-            let (mut window, mut marks) =
-                (SegmentRange { end: log.end, ..sorted.range }, Vec::new());
-            let key = Key::for_file_size(file);
-            while let Some(mark) = self.find_entries(&sorted, key, window).await?.0.get_entry(0) {
-                marks.push((mark.position, mark.get_block_count()));
-                if matches!(sorted.entries, SortedEntries::Stored(..)) {
-                    break;
+            let (mut mark, mut truncations) = (None, Vec::new());
+            match self.load_query_part(log, index).await? {
+                LoadedPart::Sorted(sorted) => {
+                    let window = SegmentRange { end: log.end, ..sorted.range };
+                    let (marks, _) =
+                        self.find_entries(&sorted, Key::for_file_size(file), window).await?;
+                    mark = marks.get_entry(0).map(|mark| (mark.position, mark.get_block_count()));
+                    truncations.extend(sorted.list_truncations(file, log.end));
                 }
-                // Log that was sorted in memory starts its marks again wherever a run can start.
-                window.end =
-                    Position((mark.position.0 - 1) / get_level_bytes(0) * get_level_bytes(0));
+                LoadedPart::Unindexed(unindexed, window) => {
+                    let mut size = 0;
+                    let add_change = |position, change: FileChange| match change {
+                        FileChange::Record { block, .. } if u64::from(block) >= size => {
+                            size = u64::from(block) + 1;
+                            mark = Some((position, size));
+                        }
+                        FileChange::Record { .. } => {}
+                        FileChange::Truncation { block_count } => {
+                            size = size.min(block_count.into());
+                            truncations.push((position, block_count));
+                        }
+                    };
+                    unindexed.visit_changes(self.get_format(), (file, None), window, add_change)?;
+                }
             }
-            let truncations = Vec::from_iter(sorted.list_truncations(file, log.end));
-            Ok::<_, ArchiveError>((marks, truncations))
+            Ok::<_, ArchiveError>((mark, truncations))
         });
         let mut searches = searches.buffer_unordered(self.options.runs_in_flight);
         let (mut marks, mut truncations) = (Vec::new(), Vec::new());
-        while let Some((part_marks, part_truncations)) = searches.try_next().await? {
-            marks.extend(part_marks);
+        while let Some((mark, part_truncations)) = searches.try_next().await? {
+            marks.extend(mark);
             truncations.extend(part_truncations);
         }
         Ok((marks, FileTruncations(truncations)))
@@ -169,19 +181,34 @@ impl PageReader {
         truncations: &FileTruncations,
     ) -> Result<u64, ArchiveError> {
         let mut size = 0;
+        let mut add_record = |block: u32, position| {
+            if u64::from(block) >= size
+                && position <= log.end
+                && truncations.find_removal(PageId { file, block }, Position::MAX) < Some(position)
+            {
+                size = u64::from(block) + 1;
+            }
+        };
         for index in 0..log.parts.len() + log.tail.len() {
-            let sorted = self.load_query_part(log, index).await?;
-            let mut cursor = Cursor::open(&self.archive, &sorted).await?;
-            while let Some(entry) = cursor.get_entry() {
-                let page_id = entry.key.get_page_id();
-                if (entry.kind, page_id.file) == (EntryKind::Record, file)
-                    && u64::from(page_id.block) >= size
-                    && entry.position <= log.end
-                    && truncations.find_removal(page_id, Position::MAX) < Some(entry.position)
-                {
-                    size = u64::from(page_id.block) + 1;
+            match self.load_query_part(log, index).await? {
+                LoadedPart::Sorted(sorted) => {
+                    let mut cursor = Cursor::open(&self.archive, &sorted).await?;
+                    while let Some(entry) = cursor.get_entry() {
+                        let page_id = entry.key.get_page_id();
+                        if (entry.kind, page_id.file) == (EntryKind::Record, file) {
+                            add_record(page_id.block, entry.position);
+                        }
+                        cursor.advance().await?;
+                    }
                 }
-                cursor.advance().await?;
+                LoadedPart::Unindexed(unindexed, window) => {
+                    let add_change = |position, change: FileChange| {
+                        if let FileChange::Record { block, .. } = change {
+                            add_record(block, position);
+                        }
+                    };
+                    unindexed.visit_changes(self.get_format(), (file, None), window, add_change)?;
+                }
             }
         }
         Ok(size)
@@ -191,10 +218,10 @@ impl PageReader {
         &self,
         log: &QueryLog<'_>,
         index: usize,
-    ) -> Result<Arc<SortedLog>, ArchiveError> {
+    ) -> Result<LoadedPart, ArchiveError> {
         match log.parts.get(index) {
             Some(part) => self.load_part(part).await,
-            None => Ok(log.tail[index - log.parts.len()].clone()),
+            None => Ok(LoadedPart::Sorted(log.tail[index - log.parts.len()].clone())),
         }
     }
 }

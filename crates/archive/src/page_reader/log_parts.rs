@@ -1,4 +1,4 @@
-//! Covers a range of the log with runs and sorted segments, and finds a key in one of them.
+//! Covers a range of the log with runs and segments, and finds a key in one of them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,15 +7,16 @@ use surgepage_format::Position;
 
 use super::PageReader;
 use super::cache::CacheKey;
-use crate::log_download::{split_batch, visit_batches};
+use super::unindexed_log::UnindexedLog;
+use crate::log_download::visit_batches;
 use crate::page_index::{EntryList, Key, LogSorter, RunName, SortedEntries, SortedLog};
-use crate::{ArchiveError, SEGMENT_BYTES, SegmentRange, StoredSegment};
+use crate::{ArchiveError, Batch, SEGMENT_BYTES, SegmentRange, StoredSegment};
 
 /// A superseded run outlives this age of a listing.
 const MAX_RUN_LISTING_AGE: Duration = Duration::from_secs(5);
 
-/// Smaller segments are sorted together.
-const MIN_SORTED_BYTES: u64 = SEGMENT_BYTES / 2;
+/// Smaller segments are loaded together.
+const MIN_GROUP_BYTES: u64 = SEGMENT_BYTES / 2;
 
 /// A run or consecutive segments.
 pub(crate) struct LogPart {
@@ -29,19 +30,19 @@ enum PartSource {
     Segments(SegmentRange),
 }
 
+/// The contents of a [`LogPart`].
+pub(super) enum LoadedPart {
+    Sorted(Arc<SortedLog>),
+    /// With the part's window.
+    Unindexed(Arc<UnindexedLog>, SegmentRange),
+}
+
 impl LogPart {
-    /// Returns how much log it sorts in memory.
+    /// Returns how much of its window no run holds.
     pub fn count_unindexed_bytes(&self) -> u64 {
         match self.source {
             PartSource::Run(_) => 0,
             PartSource::Segments(_) => self.window.end.bytes_since(self.window.start),
-        }
-    }
-
-    /// Makes it sort no log before `start`.
-    pub fn skip_to(&mut self, start: Position) {
-        if let PartSource::Segments(range) = &mut self.source {
-            range.start = range.start.max(start);
         }
     }
 }
@@ -114,26 +115,41 @@ impl PageReader {
         self.cache.load_value(CacheKey::Segments(after), list_groups, count_bytes).await
     }
 
-    pub(crate) async fn load_part(&self, part: &LogPart) -> Result<Arc<SortedLog>, ArchiveError> {
-        let count_bytes = SortedLog::get_memory_bytes;
+    pub(super) async fn load_part(&self, part: &LogPart) -> Result<LoadedPart, ArchiveError> {
         match part.source {
             PartSource::Run(run) => {
-                self.cache
-                    .load_value(CacheKey::Root(run.id), self.archive.read_root(run), count_bytes)
-                    .await
+                let (key, read) = (CacheKey::Root(run.id), self.archive.read_root(run));
+                let root = self.cache.load_value(key, read, SortedLog::get_memory_bytes).await?;
+                Ok(LoadedPart::Sorted(root))
             }
             PartSource::Segments(range) => {
-                let key = CacheKey::SortedSegments(range);
-                self.cache.load_value(key, self.sort_segments(range), count_bytes).await
+                let (key, read) = (CacheKey::UnindexedLog(range), self.download_segments(range));
+                let log = self.cache.load_value(key, read, UnindexedLog::get_memory_bytes).await?;
+                Ok(LoadedPart::Unindexed(log, part.window))
             }
         }
     }
 
-    async fn sort_segments(&self, range: SegmentRange) -> Result<SortedLog, ArchiveError> {
-        let (_permit, mut sorter) = (self.sort_permits.acquire().await, LogSorter::new(range));
-        let push_batch = |batch: &_| split_batch(self.get_format(), batch, &mut sorter);
+    /// Returns the run of `part`, or else sorts its window.
+    pub(crate) async fn sort_part(&self, part: &LogPart) -> Result<Arc<SortedLog>, ArchiveError> {
+        match self.load_part(part).await? {
+            LoadedPart::Sorted(log) => Ok(log),
+            LoadedPart::Unindexed(log, window) => {
+                let mut sorter = LogSorter::new(window);
+                log.split_batches(self.get_format(), window, &mut sorter)?;
+                Ok(sorter.finish(window.end).into())
+            }
+        }
+    }
+
+    async fn download_segments(&self, range: SegmentRange) -> Result<UnindexedLog, ArchiveError> {
+        let (_permit, mut batches) = (self.download_permits.acquire().await, Vec::new());
+        let push_batch = |batch: &Batch| {
+            batches.push(batch.clone());
+            Ok(())
+        };
         visit_batches(&self.archive, range, SEGMENT_BYTES, push_batch).await?;
-        Ok(sorter.finish(range.end))
+        UnindexedLog::new(self.get_format(), batches)
     }
 
     /// Returns the entries of `key` in `window` back to the last base, newest first, and whether
@@ -207,7 +223,7 @@ fn group_segments(segments: &[StoredSegment]) -> Vec<SegmentRange> {
     for StoredSegment { range, .. } in segments {
         match groups.last_mut() {
             Some(last)
-                if last.end.bytes_since(last.start) < MIN_SORTED_BYTES || last.end == range.end =>
+                if last.end.bytes_since(last.start) < MIN_GROUP_BYTES || last.end == range.end =>
             {
                 last.end = range.end
             }

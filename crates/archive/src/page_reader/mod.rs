@@ -8,6 +8,7 @@ mod cache;
 mod file_size;
 mod log_parts;
 mod snapshots;
+mod unindexed_log;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -20,13 +21,12 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use tokio::sync::{OnceCell, Semaphore};
 
 use self::cache::{CacheKey, Listing, ObjectCache};
+use self::log_parts::LoadedPart;
 pub(crate) use self::log_parts::LogPart;
 use self::snapshots::SnapshotListing;
+use self::unindexed_log::UnindexedLog;
 use crate::page_index::{Entry, EntryList, Key, RunName, SortedLog};
 use crate::{Archive, ArchiveError, SegmentRange};
-
-/// How many parts of the log are sorted at once. Each can take tens of megabytes.
-const MAX_SORTS_IN_FLIGHT: usize = 3;
 
 /// The resources of a [`PageReader`].
 #[derive(Clone)]
@@ -38,6 +38,9 @@ pub struct ReaderOptions {
     /// How many runs one read searches at once, newest first. With fewer, it takes longer, but a
     /// page that has a recent image needs fewer requests.
     pub runs_in_flight: usize,
+    /// How many segments of unindexed log are downloaded at once. Each takes up to twice its size
+    /// in memory, outside the cache.
+    pub segments_in_flight: usize,
 }
 
 /// Reads pages from one archive. Concurrent reads share requests.
@@ -49,7 +52,8 @@ pub struct PageReader {
     snapshots: Listing<SnapshotListing>,
     /// The listed runs that have a missing or damaged object.
     unusable_runs: Mutex<BTreeSet<RunName>>,
-    sort_permits: Semaphore,
+    /// An archive shares them with its sources.
+    download_permits: Arc<Semaphore>,
     source: OnceCell<Option<Box<PageReader>>>,
 }
 
@@ -97,14 +101,28 @@ struct PageChanges {
     is_sufficient: bool,
 }
 
+/// A part of the log that a page needs.
+enum PagePart<'a> {
+    Searched(PageChanges),
+    Unindexed(Arc<UnindexedLog>, SegmentRange),
+    /// Unindexed log that is downloaded only once the page has reached it.
+    Deferred(&'a LogPart),
+}
+
 impl PageReader {
     /// Creates a reader with empty caches. It sends no request yet.
     pub fn new(archive: Archive, options: ReaderOptions) -> Self {
         let cache = ObjectCache::new(options.cache_bytes);
-        Self::with_cache(archive, options, cache)
+        let download_permits = Semaphore::new(options.segments_in_flight).into();
+        Self::with_resources(archive, options, cache, download_permits)
     }
 
-    fn with_cache(archive: Archive, options: ReaderOptions, cache: ObjectCache) -> Self {
+    fn with_resources(
+        archive: Archive,
+        options: ReaderOptions,
+        cache: ObjectCache,
+        download_permits: Arc<Semaphore>,
+    ) -> Self {
         Self {
             cache,
             source: OnceCell::new(),
@@ -113,7 +131,7 @@ impl PageReader {
             runs: Listing::default(),
             snapshots: Listing::default(),
             unusable_runs: Mutex::default(),
-            sort_permits: Semaphore::new(MAX_SORTS_IN_FLIGHT),
+            download_permits,
         }
     }
 
@@ -125,7 +143,8 @@ impl PageReader {
     /// Returns the reader of the archive's source, if it has one.
     async fn open_source(&self) -> Result<Option<&Self>, ArchiveError> {
         let create_reader = |source| {
-            Box::new(Self::with_cache(source, self.options.clone(), self.cache.share_with_source()))
+            let (cache, permits) = (self.cache.share_with_source(), self.download_permits.clone());
+            Box::new(Self::with_resources(source, self.options.clone(), cache, permits))
         };
         let open_source =
             async || self.archive.open_source().await.map(|source| source.map(create_reader));
@@ -193,26 +212,67 @@ impl PageReader {
             tokio::try_join!(self.select_bases(&shards, position), self.list_usable_runs())?;
         let base = bases.pop().expect("each shard has a base");
         let parts = self.list_parts(SegmentRange { start: base.start, end: position }).await?;
-        let find_changes = async |part: &LogPart| {
-            self.find_changes(&*self.load_part(part).await?, page_id, part.window).await
-        };
-        let read_log = async {
-            let reads = stream::iter(parts.iter().rev()).map(find_changes);
-            let (mut reads, mut changes) =
-                (reads.buffered(self.options.runs_in_flight), Vec::new());
-            while !changes.last().is_some_and(|last: &PageChanges| last.is_sufficient)
-                && let Some(part_changes) = reads.try_next().await?
-            {
-                changes.push(part_changes);
+        let (page_parts, (mut content, start)) = tokio::try_join!(
+            self.search_parts(&parts, page_id),
+            self.read_base_page(&base, page_id)
+        )?;
+        let loads = stream::iter(page_parts.into_iter().rev()).map(async |part| match part {
+            PagePart::Deferred(part) => self.search_part(part, page_id).await,
+            part => Ok(part),
+        });
+        let (mut loads, format) =
+            (loads.buffered(self.options.segments_in_flight), self.get_format());
+        while let Some(part) = loads.try_next().await? {
+            match part {
+                PagePart::Searched(PageChanges { entries, removal, .. }) => {
+                    apply_changes(format, (&mut content, start), entries.iter().rev(), removal)
+                }
+                PagePart::Unindexed(log, window) => {
+                    log.apply_changes(format, page_id, (&mut content, start), window)?
+                }
+                PagePart::Deferred(_) => unreachable!("search_part defers nothing"),
             }
-            Ok::<_, ArchiveError>(changes)
-        };
-        let (changes, (mut content, start)) =
-            tokio::try_join!(read_log, self.read_base_page(&base, page_id))?;
-        let removal = changes.iter().filter_map(|changes| changes.removal).max();
-        let entries = changes.iter().rev().flat_map(|changes| changes.entries.iter().rev());
-        apply_changes(self.get_format(), (&mut content, start), entries, removal);
+        }
         Ok(content)
+    }
+
+    /// Returns those of `parts` that the page depends on, newest first.
+    async fn search_parts<'a>(
+        &self,
+        parts: &'a [LogPart],
+        page_id: PageId,
+    ) -> Result<Vec<PagePart<'a>>, ArchiveError> {
+        let is_unindexed = |part: &&LogPart| part.count_unindexed_bytes() > 0;
+        // The result keeps its segments in memory while the base is read, perhaps from a source.
+        let defers_segments =
+            parts.iter().filter(is_unindexed).count() >= self.options.segments_in_flight;
+        let searches = stream::iter(parts.iter().rev()).map(async |part| {
+            match defers_segments && is_unindexed(&part) {
+                true => Ok(PagePart::Deferred(part)),
+                false => self.search_part(part, page_id).await,
+            }
+        });
+        let (mut searches, mut page_parts) =
+            (searches.buffered(self.options.runs_in_flight), Vec::new());
+        while !matches!(page_parts.last(), Some(PagePart::Searched(last)) if last.is_sufficient)
+            && let Some(part) = searches.try_next().await?
+        {
+            page_parts.push(part);
+        }
+        Ok(page_parts)
+    }
+
+    async fn search_part<'a>(
+        &self,
+        part: &LogPart,
+        page_id: PageId,
+    ) -> Result<PagePart<'a>, ArchiveError> {
+        Ok(match self.load_part(part).await? {
+            LoadedPart::Sorted(log) => {
+                PagePart::Searched(self.find_changes(&log, page_id, part.window).await?)
+            }
+            LoadedPart::Unindexed(log, window) => PagePart::Unindexed(log, window),
+        })
     }
 
     async fn find_changes(

@@ -115,6 +115,18 @@ async fn deleting_a_branch_frees_its_space_and_keeps_the_pin_of_another() -> Res
 }
 
 #[tokio::test]
+async fn repeated_creation_of_an_expired_branch_keeps_its_pin() -> Result<()> {
+    let parent = create_parent().await?;
+    let branch = parent.create_branch(650, 8, 1).await?;
+    branch.upload_log(650..800, 100).await?;
+    expire_log(&parent.archive, Position::MAX).await?;
+    assert_error(parent.archive.create_branch(&branch.config).await, "started cluster");
+    expire_log(&parent.archive, Position::MAX).await?;
+    assert_eq!(parent.archive.list_branches().await?.len(), 1);
+    assert_cluster_matches(&branch, &[650, 800]).await
+}
+
+#[tokio::test]
 async fn branch_outside_the_retention_is_refused_and_leaves_no_pin() -> Result<()> {
     let parent = create_parent().await?;
     // The retention's start has passed the position, but the pass has deleted nothing yet.

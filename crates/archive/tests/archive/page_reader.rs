@@ -32,7 +32,7 @@ const SMALL_BLOCKS: IndexOptions = IndexOptions {
 };
 
 fn build_reader_options(format: Arc<dyn RecordFormat>) -> ReaderOptions {
-    ReaderOptions { format, cache_bytes: 4 << 20, runs_in_flight: 4 }
+    ReaderOptions { format, cache_bytes: 4 << 20, runs_in_flight: 4, segments_in_flight: 2 }
 }
 
 pub fn create_reader(archive: &Archive) -> PageReader {

@@ -4,7 +4,7 @@
 mod log_tail;
 mod session;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -71,6 +71,7 @@ struct Service {
     client: Client,
     session: Mutex<Option<Rc<Session>>>,
     last_read_time: RefCell<Instant>,
+    memory_request_time: Cell<Option<Instant>>,
     started_pages: Semaphore,
     accepted_pages: Semaphore,
 }
@@ -84,6 +85,7 @@ async fn run_service(
         server,
         session: Mutex::default(),
         last_read_time: Instant::now().into(),
+        memory_request_time: Cell::default(),
         started_pages: Semaphore::new(MAX_STARTED_PAGES),
         accepted_pages: Semaphore::new(MAX_ACCEPTED_PAGES),
     });

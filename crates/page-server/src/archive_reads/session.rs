@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use surgepage_archive::{Archive, ArchiveError, PageReader, ReaderOptions, SortedLog};
+use surgepage_archive::{
+    Archive, ArchiveError, PageReader, ReaderOptions, SEGMENT_BYTES, SortedLog,
+};
 use surgepage_format::Position;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
@@ -24,10 +26,17 @@ use crate::transfer::TransferError;
 const STORE_BYTES_PER_CACHE_BYTE: u64 = 4;
 const CACHE_BYTES_RANGE: (u64, u64) = (8 << 20, 2 << 30);
 
-/// The first reads can allocate this much faster than the page caches shrink by themselves.
+/// The first reads can fill this much of the caches faster than the page caches shrink by themselves.
 const MAX_SUDDEN_BYTES: u64 = 32 << 20;
 
 const RUNS_IN_FLIGHT: usize = 64;
+
+/// One segment is downloaded at a time for each of these bytes of the caches.
+const CACHE_BYTES_PER_SEGMENT: u64 = 3 * SEGMENT_BYTES;
+const MAX_SEGMENTS_IN_FLIGHT: u64 = 4;
+
+/// How often the page caches are shrunk again while reads continue. They grow back more slowly.
+const MEMORY_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How old the archived end may be when a read is past it.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
@@ -89,6 +98,26 @@ impl Service {
         (store_bytes / STORE_BYTES_PER_CACHE_BYTE).clamp(CACHE_BYTES_RANGE.0, CACHE_BYTES_RANGE.1)
     }
 
+    fn count_segments_in_flight(&self) -> u64 {
+        (self.get_cache_bytes() / CACHE_BYTES_PER_SEGMENT).clamp(1, MAX_SEGMENTS_IN_FLIGHT)
+    }
+
+    /// Shrinks the page caches while a read's first requests are in flight.
+    fn request_memory(&self) {
+        if self
+            .memory_request_time
+            .get()
+            .is_none_or(|time| time.elapsed() >= MEMORY_REQUEST_INTERVAL)
+        {
+            self.memory_request_time.set(Some(Instant::now()));
+            // A segment is in memory twice while it is decompressed.
+            let byte_count = self.get_cache_bytes().min(MAX_SUDDEN_BYTES)
+                + self.count_segments_in_flight() * 2 * SEGMENT_BYTES;
+            let server = self.server.clone();
+            spawn_local(async move { make_room(&server.own_config, byte_count).await });
+        }
+    }
+
     /// Prepares a read of `shards` at `position` of the log that has `history_key`.
     pub(super) async fn open_view(
         &self,
@@ -97,6 +126,7 @@ impl Service {
         wait_timeout: Duration,
         shards: &ShardSet,
     ) -> Result<ReadView, ServiceError> {
+        self.request_memory();
         let wait_timeout = wait_timeout.min(self.server.config.position_wait_timeout);
         let session =
             self.get_session(position, history_key).await.map_err(ServiceError::unavailable)?;
@@ -198,13 +228,12 @@ impl Service {
     }
 
     fn create_session(&self, archive: Archive) -> Session {
-        let (server, cache_bytes) = (self.server.clone(), self.get_cache_bytes());
-        let format = server.format.clone();
-        let options = ReaderOptions { format, cache_bytes, runs_in_flight: RUNS_IN_FLIGHT };
-        // The page caches shrink while the first requests are in flight.
-        spawn_local(async move {
-            make_room(&server.own_config, cache_bytes.min(MAX_SUDDEN_BYTES)).await
-        });
+        let options = ReaderOptions {
+            format: self.server.format.clone(),
+            cache_bytes: self.get_cache_bytes(),
+            runs_in_flight: RUNS_IN_FLIGHT,
+            segments_in_flight: self.count_segments_in_flight() as usize,
+        };
         Session {
             reader: PageReader::new(archive, options),
             lineage: RefCell::default(),

@@ -42,6 +42,8 @@ struct Arguments {
     log_mb: u64,
     #[arg(long, default_value_t = 300)]
     read_count: usize,
+    #[arg(long, default_value_t = 2)]
+    page_servers: u32,
     #[arg(long, default_value_t = 1)]
     cores_per_server: u16,
     #[arg(long, default_value_t = 1)]
@@ -49,6 +51,8 @@ struct Arguments {
     /// Time only the uploads of a log with this rate, with 50 ms for each request and 1 in 200 stalled
     #[arg(long)]
     upload_mb_per_second: Option<f64>,
+    #[arg(long, default_value_t = 20)]
+    upload_seconds: u64,
 }
 
 struct Measurement {
@@ -80,7 +84,8 @@ async fn main() -> Result<()> {
     import_pages(source.get_config(), Arc::new(initial)).await?;
     measurement.print_step("import", start_time);
     if let Some(rate) = measurement.arguments.upload_mb_per_second {
-        uploads::time_uploads(&source, rate * 1e6).await?;
+        let write_time = Duration::from_secs(measurement.arguments.upload_seconds);
+        uploads::time_uploads(&source, rate * 1e6, write_time).await?;
         measurement.print_step("uploads", start_time);
         return Ok(());
     }
@@ -112,7 +117,9 @@ impl Measurement {
         let (workers_per_server, defaults) =
             (self.arguments.cores_per_server, ClusterLayout::default());
         let memory_limit = defaults.memory_limit * workers_per_server;
-        let layout = ClusterLayout { workers_per_server, memory_limit, ..defaults };
+        let page_server_count = self.arguments.page_servers;
+        let layout =
+            ClusterLayout { page_server_count, workers_per_server, memory_limit, ..defaults };
         Ok(LocalCluster::create(
             &self.binary,
             &self.arguments.directory.join(name),
@@ -179,7 +186,12 @@ impl Measurement {
         let (read_count, archive) =
             (self.arguments.read_count, Archive::open(cluster.get_config()).await?);
         let format = Arc::new(NativeFormat::default());
-        let options = ReaderOptions { format, cache_bytes: 100 << 20, runs_in_flight: 64 };
+        let options = ReaderOptions {
+            format,
+            cache_bytes: 100 << 20,
+            runs_in_flight: 64,
+            segments_in_flight: 4,
+        };
         archive.get_lineage().await?;
         let mut latencies = Vec::new();
         for _ in 0..read_count {

@@ -213,8 +213,12 @@ async fn run_job(
         tracing::warn!(memory_bytes, "memory_limit leaves no room to index the archive");
         return Vec::new();
     }
-    let reader_options =
-        ReaderOptions { format: server.format.clone(), cache_bytes, runs_in_flight: 4 };
+    let reader_options = ReaderOptions {
+        format: server.format.clone(),
+        cache_bytes,
+        runs_in_flight: 4,
+        segments_in_flight: 3,
+    };
     let writer = IndexWriter::new(archive, reader_options, IndexOptions::default());
     let builds = stream::iter(ranges)
         .map(async |range| (range, writer.build_run(range, is_paused.clone()).await));

@@ -2,6 +2,7 @@
 
 mod branches;
 mod commands;
+mod generations;
 mod late_segments;
 mod old_positions;
 mod outages;
