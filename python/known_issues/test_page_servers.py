@@ -114,7 +114,6 @@ def get_peak_memory_bytes(cluster: Cluster) -> int:
     return int(status["process"]["peak_memory_bytes"])
 
 
-@known_issue
 def test_old_reads_of_unindexed_log_stay_within_memory_limit() -> None:
     cluster = Cluster(server_count=1, copies=1, history="1s", policy="eager")
     # This limit leaves no room to index the archive.
@@ -135,4 +134,4 @@ def test_old_reads_of_unindexed_log_stay_within_memory_limit() -> None:
         pages = cluster.client.get_pages([(0, block) for block in range(32)], old_position)
         assert all(page and page.startswith(b"x") for page in pages)
         peak_bytes = get_peak_memory_bytes(cluster)
-        check_promise(peak_bytes <= limit_bytes, f"the peak is {peak_bytes} of {limit_bytes} bytes")
+        assert peak_bytes <= limit_bytes

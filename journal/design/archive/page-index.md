@@ -64,9 +64,31 @@ Computed for 3 TB and seven days, 24 TB of log: about 70 runs, of which a read n
 Three runs of a release build, with all files in memory, a directory archive and a busy host. The first two had 1.7% and 2.0% of steal, so their latency is void. The first missed in 25 of 156 windows. The second held, with a read p99 of
 2.2 ms in the burst, beside 2,774 old reads (p99 22 ms with the command's start, contents unchecked).
 
-**The index misses its goal of 5%.** In the second run's burst, its thread took 20.2 CPU seconds beside 83.7 for the rest of the two servers: 24%. The third paused `bench` until the preload was indexed, and took 14.4 beside 75.6: 19%,
-or 20 s for each gigabyte of small records, with the scrub. So the throttle's 3% did not apply. By the code, the preload of 6 GB sets the detector's usual rate above the burst's, for an hour; that was not confirmed by a run.
-A shorter memory is no fix, since normal load after a pause would count as a burst, and leave 30 minutes unindexed. The throttle needs a signal that a bulk load does not distort, and the cost of a record needs a profile.
+In the second run's burst, the index's thread took 20.2 CPU seconds beside 83.7 for the rest of the two servers: 24%. The third paused `bench` until the preload was indexed, and took 19%, against a goal of 5%.
+The throttle compared the log with twice the last hour's mean rate, and the preload had raised that mean above the burst.
+
+| Rule for a burst | Problem |
+|---|---|
+| Twice a mean with a shorter memory, or twice the lowest recent rate | Normal load after a pause would count as a burst, and leave 30 minutes unindexed. |
+| Twice the last hour's median | A bulk load of over 30 minutes still hides the burst. |
+| Always 3% while the workers are busy | Westmark's reads never stop, and its normal log needs about 10%. |
+| Trail by at most 30 minutes | A steady load would always be up to 30 minutes behind, and a long bulk load would use up the allowance. |
+| Above the rate that fills `max_apply_lag` in 30 minutes | A steady load above it would never be indexed. |
+| **That rate, and twice the lowest five-minute mean of the last 30 minutes** | Chosen. No bulk load raises a minimum, and a pause lowers the threshold only to 58 MB/s. A restart in mid-burst is now throttled too. |
+
+A steady rate above the first threshold is throttled for 30 minutes after a start or a long pause. Pulses above it leave the index only the time between them.
+`bench` scales the bound down by more than the rate, so its normal phase is throttled too.
+
+With 0.9 GB of pages in memory and the same rates, records and bound (`--data-scale 0.0003 --max-apply-lag 700GB`), on six idle CPUs, the index's thread took 1.7 CPU seconds of the servers' 73.5 in the burst: 2.4%.
+With the threads that do a directory archive's file I/O, snapshots included, it was 3.7%. The run held.
+
+### Memory of a read
+
+A read sorted up to three groups of unindexed segments at once, at 56 bytes for each record beside the log itself, and copied each page's whole chain. Reading 32 pages behind 39 MB of 26-byte records took a server 83 MB past a limit of 55 MB.
+Charging that memory would only have refused the read. Now the batches stay in log order, with a sorted list of the pages and files in each, and a read applies the records of the matching batches in place, oldest segment first.
+The peak is 40 MB (44 to 47 in the development profile). The price is that each read parses the batches that hold its page again. A small server downloads one segment at a time, and a large one four.
+
+The index's builder sorts only its own window of those batches, so the sorter no longer restarts its highest blocks at each 16 MiB.
 
 ### A month's bill
 
@@ -111,4 +133,4 @@ shard moves, three generations of branches, and `--no-wait` restores of the thre
 5. **Stale pins** of a crashed `branch create` or `restore` stay until `branch delete ID`. The log should record the source, so that `archive create` need not ask the page servers of an independent cluster.
    `dev up` on a cancelled restore times out without naming the cause.
 6. A damaged source object keeps its whole shard from loading. Its pages could get error markers instead.
-7. Metrics for the unindexed log and for reads from the archive. Sorting unindexed log for a read is not charged to `memory_limit`.
+7. Metrics for the unindexed log and for reads from the archive.
