@@ -1,4 +1,4 @@
-//! Three replica processes, each pinned to its own cores.
+//! Three replica processes, on other cores than the load.
 
 use std::time::Duration;
 
@@ -29,21 +29,24 @@ impl Cluster {
         let workers_per_server = options.get_workers_per_server()?;
         let page_server_count = options.subscribers / u32::from(workers_per_server);
         let layout = ClusterLayout { page_server_count, workers_per_server, ..Default::default() };
-        let mut processes =
-            LocalCluster::create(&std::env::current_exe()?, directory.path(), &layout, |config| {
-                config.no_archive = true;
-            })?;
+        let program = options.program.clone().map_or_else(std::env::current_exe, Ok)?;
+        let mut processes = LocalCluster::create(&program, directory.path(), &layout, |config| {
+            (config.no_archive, config.tls) = (true, options.tls.then(Default::default));
+        })?;
         let cpus = list_allowed_cpus()?;
-        for (id, cpus) in (0..layout.log_replica_count).zip(cpus.chunks(options.cores_per_replica))
-        {
+        let own_core_count = layout.log_replica_count as usize * options.cores_per_replica;
+        let (replica_cpus, load_cpus) = cpus
+            .split_at_checked(options.shared_cores.unwrap_or(own_core_count))
+            .filter(|(_, load_cpus)| !load_cpus.is_empty())
+            .context("no CPU is left for the load")?;
+        let cpu_sets =
+            replica_cpus.chunks(options.shared_cores.unwrap_or(options.cores_per_replica));
+        for (id, cpus) in (0..layout.log_replica_count).zip(cpu_sets.cycle()) {
             let node = NodeId::LogReplica(ReplicaId(id));
             processes.set_cpus(node, cpus.to_vec());
             processes.start(node)?;
         }
-        let load_cpus = cpus.get(layout.log_replica_count as usize * options.cores_per_replica..);
-        pin_thread(
-            load_cpus.filter(|cpus| !cpus.is_empty()).context("no CPU is left for the load")?,
-        )?;
+        pin_thread(load_cpus)?;
         std::thread::sleep(STARTUP_DELAY);
         Ok(Self { processes, _directory: directory })
     }

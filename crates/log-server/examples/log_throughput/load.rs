@@ -13,7 +13,11 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::Options;
 
 pub const RECORD_BYTES: usize = 130;
+const MAX_SIZE_DEVIATION: usize = 70;
 const BATCHES_PER_WRITER: usize = 16;
+
+/// Tokio's timers fire up to this late, and would send each millisecond's appends together.
+const POLLING_TIME: Duration = Duration::from_millis(2);
 
 /// More than a writer has in flight.
 const DISJOINT_BATCHES_PER_WRITER: usize = 128;
@@ -35,18 +39,33 @@ pub fn add_to_digest(digest: &mut u64, block: u32, position: Position) {
     *digest = digest.wrapping_add(mix_bits(u64::from(block) << 32 ^ position.0));
 }
 
-fn generate_batch(random: &mut fastrand::Rng, blocks: Vec<u32>) -> (Bytes, Vec<u32>) {
-    let (mut batch, mut value) = (Vec::new(), [0; RECORD_BYTES - RECORD_HEADER_BYTES - 9]);
-    for &block in &blocks {
-        random.fill(&mut value);
-        let operation = Operation::InsertOrSplit { key: random.u64(..), value: &value };
-        encode_record(&mut batch, PageId::new(1, block), operation).expect("the value fits");
+/// Returns the batch, and the block and the end offset of each record.
+fn generate_batch(random: &mut fastrand::Rng, blocks: Vec<u32>) -> (Bytes, Vec<(u32, u32)>) {
+    let (mut batch, mut records) = (Vec::new(), Vec::new());
+    for pair in blocks.chunks(2) {
+        let deviation = random.usize(..=MAX_SIZE_DEVIATION) * (pair.len() - 1);
+        for (&block, size) in pair.iter().zip([RECORD_BYTES - deviation, RECORD_BYTES + deviation])
+        {
+            let mut value = vec![0; size - RECORD_HEADER_BYTES - 9];
+            random.fill(&mut value);
+            let operation = Operation::InsertOrSplit { key: random.u64(..), value: &value };
+            encode_record(&mut batch, PageId::new(1, block), operation).expect("the value fits");
+            records.push((block, batch.len() as u32));
+        }
     }
-    (batch.into(), blocks)
+    (batch.into(), records)
 }
 
-/// Appends on a Poisson schedule. Latency counts from the scheduled time, so it includes up to
-/// 1 ms of this process's timer.
+async fn wait_until(deadline: Instant) {
+    if deadline > Instant::now() + POLLING_TIME {
+        tokio::time::sleep_until((deadline - POLLING_TIME).into()).await;
+    }
+    while Instant::now() < deadline {
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Appends on a Poisson schedule. Latency counts from the scheduled time.
 pub async fn run_writer(
     config: ClusterConfig,
     options: Options,
@@ -78,9 +97,7 @@ pub async fn run_writer(
             let mut permit = None;
             if options.rate > 0.0 && Instant::now() >= warmup_end {
                 send_time += Duration::from_secs_f64(-mean_interval * (1.0 - random.f64()).ln());
-                if send_time > Instant::now() {
-                    tokio::time::sleep_until(send_time.into()).await;
-                }
+                wait_until(send_time).await;
             } else {
                 permit = Some(window.acquire().await?);
                 send_time = Instant::now();
@@ -89,19 +106,19 @@ pub async fn run_writer(
                 true => (batch_index + 1) % batch_count,
                 false => random.usize(..batch_count),
             };
-            let (batch, blocks) = &batches[batch_index];
+            let (batch, records) = &batches[batch_index];
             let condition = options.conditional.then(|| AppendCondition {
                 unchanged_since: Position(acknowledged_end.load(Relaxed)),
                 ..AppendCondition::default()
             });
             let append = writer.submit_if(batch.clone(), None, condition).await?;
-            let _ = pending_sender.send((append, send_time, blocks, permit));
+            let _ = pending_sender.send((append, send_time, records, permit));
         }
         anyhow::Ok(())
     };
     let collect_results = async {
         let mut result = WriterResult::default();
-        while let Some((append, send_time, blocks, _permit)) = pending_receiver.recv().await {
+        while let Some((append, send_time, records, _permit)) = pending_receiver.recv().await {
             let (appended, time) = match append.await {
                 Err(ClientError::Service(ServiceError::Conflict(_))) => {
                     result.conflict_count += 1;
@@ -113,12 +130,8 @@ pub async fn run_writer(
             if send_time >= start_time {
                 result.commits.push(Commit { end: appended.end, time, latency: time - send_time });
             }
-            for (count, &block) in (1..).zip(blocks) {
-                add_to_digest(
-                    &mut result.digest,
-                    block,
-                    appended.start + count * RECORD_BYTES as u64,
-                );
+            for &(block, end_offset) in records {
+                add_to_digest(&mut result.digest, block, appended.start + u64::from(end_offset));
             }
         }
         Ok(result)

@@ -17,7 +17,9 @@ use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_format::native::NativeFormat;
 use surgepage_protocol::control::log::{GetReplicaStatus, ReplicaStatus};
+use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::{NodeId, ReplicaId, ServerId, WorkerId};
+use surgepage_transport::fault::set_own_kind;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
@@ -36,7 +38,7 @@ struct Options {
     in_flight: usize,
     #[arg(long, default_value_t = 48)]
     writers: u64,
-    /// How many 130-byte records a batch has
+    /// How many records a batch has. They have 60 to 200 bytes, and 130 on average
     #[arg(long, default_value_t = 128)]
     batch_records: usize,
     /// Gives each batch pages that none of the last 127 of its writer has, nor any of another writer
@@ -70,6 +72,14 @@ struct Options {
     data_directory: PathBuf,
     #[arg(long, default_value_t = 2)]
     cores_per_replica: usize,
+    /// Runs all replicas on this many cores together, as `bench` does
+    #[arg(long, conflicts_with = "cores_per_replica")]
+    shared_cores: Option<usize>,
+    #[arg(long)]
+    tls: bool,
+    /// Runs the replicas with this `surgepage` program, to compare builds under the same load
+    #[arg(long)]
+    program: Option<PathBuf>,
     #[command(subcommand)]
     child: Option<ChildCommand>,
 }
@@ -105,7 +115,10 @@ enum ChildCommand {
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     if let Some(ChildCommand::LogServer { id, cluster }) = options.child {
-        let (config, format) = (ClusterConfig::load(&cluster)?, Arc::new(NativeFormat::default()));
+        set_own_kind(PeerKind::LogReplicas);
+        let (mut config, format) =
+            (ClusterConfig::load(&cluster)?, Arc::new(NativeFormat::default()));
+        config.select_credential(&NodeId::LogReplica(ReplicaId(id)).to_label());
         return Ok(surgepage_log_server::run(config, ReplicaId(id), format)?);
     }
     let cluster = cluster::Cluster::start(&options)?;
@@ -141,7 +154,8 @@ async fn run_load(
     }
     for (server, multiplexer) in map.servers.iter().zip(multiplexers) {
         // Servers share report connections only to stay within the file descriptor limit.
-        if server.id.0.is_multiple_of(map.servers.len().div_ceil(1000) as u32) {
+        if options.tls || server.id.0.is_multiple_of(map.servers.len().div_ceil(1000) as u32) {
+            report_config.select_credential(&NodeId::PageServer(server.id).to_label());
             report_client = Client::new(&report_config)?;
         }
         let sources = followers[..=usize::from(options.kill_follower)].to_vec();

@@ -7,7 +7,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use surgepage_disk::pin_thread;
 use tokio::runtime::{Builder, Handle};
 
-/// The writers get one core in this many. With fewer cores, they share those of the subscribers.
+/// The writers get one core in this many. A single core is shared with the subscribers.
 const CORES_PER_WRITER_CORE: usize = 6;
 
 pub fn list_allowed_cpus() -> io::Result<Vec<usize>> {
@@ -18,7 +18,8 @@ pub fn list_allowed_cpus() -> io::Result<Vec<usize>> {
 /// Starts the subscribers' runtimes, and moves this thread to the writers' cores.
 pub fn start_subscriber_runtimes() -> io::Result<Vec<Handle>> {
     let cpus = list_allowed_cpus()?;
-    let (writer_cpus, subscriber_cpus) = cpus.split_at(cpus.len() / CORES_PER_WRITER_CORE);
+    let writer_cpu_count = cpus.len().div_ceil(CORES_PER_WRITER_CORE).min(cpus.len() - 1);
+    let (writer_cpus, subscriber_cpus) = cpus.split_at(writer_cpu_count);
     let mut handles = Vec::new();
     for &cpu in subscriber_cpus {
         pin_thread(&[cpu])?;
