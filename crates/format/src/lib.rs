@@ -6,12 +6,14 @@ mod checksum;
 mod file_copy;
 mod ids;
 pub mod native;
+mod prefetch;
 mod record_format;
 mod validation;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use checksum::{combine_checksums, compute_checksum, compute_pair_checksum};
 pub use ids::{FileId, PageId, Position};
+pub use prefetch::prefetch_line;
 pub use record_format::{
     LogTail, MAX_PAGE_RECORD_BYTES, MAX_POSITION_BYTES, RECORD_OVERHEAD_BYTES, RecordError,
     RecordFormat, RecordSink, RecordTraits, RedoError, TailState, Truncation,

@@ -147,14 +147,20 @@ pub fn encode_frame(
     write_body: impl FnOnce(&mut BytesMut),
 ) {
     let start = output.len();
-    output.put_u64_le(0);
-    output.put_u64_le(request_id);
-    output.put_u16_le(kind as u16);
-    output.put_u16_le(item_index);
+    output.put_slice(&[0; HEADER_BYTES]);
     write_body(output);
-    let frame = &mut output[start..];
+    write_header(&mut output[start..], kind, request_id, item_index);
+}
+
+/// Overwrites the first [`HEADER_BYTES`] of `frame` with the header for the rest, which is its body.
+#[inline]
+pub fn write_header(frame: &mut [u8], kind: FrameKind, request_id: u64, item_index: u16) {
     let body_length = (frame.len() - HEADER_BYTES) as u32;
-    frame[4..8].copy_from_slice(&body_length.to_le_bytes());
+    let mut fields = &mut frame[4..HEADER_BYTES];
+    fields.put_u32_le(body_length);
+    fields.put_u64_le(request_id);
+    fields.put_u16_le(kind as u16);
+    fields.put_u16_le(item_index);
     let checksum = compute_checksum(&frame[4..]);
     frame[..4].copy_from_slice(&checksum.to_le_bytes());
 }

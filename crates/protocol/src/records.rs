@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use surgepage_format::{FileId, PageId, Position, Truncation};
 
 use crate::DecodeError;
-use crate::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
+use crate::frame::{FrameKind, HEADER_BYTES, WHOLE_REQUEST, write_header};
 
 const TRUNCATION_LENGTH: u32 = u32::MAX;
 
@@ -32,6 +32,20 @@ pub struct RecordsHeader {
 impl RecordsHeader {
     /// The size of the header in a frame's body.
     pub const ENCODED_BYTES: usize = 48;
+
+    /// The offset of the entries in an encoded frame.
+    pub const ENTRIES_OFFSET: usize = HEADER_BYTES + Self::ENCODED_BYTES;
+
+    /// Makes `frame`, which has entries from [`Self::ENTRIES_OFFSET`] on, an encoded frame.
+    pub fn complete_frame(&self, frame: &mut [u8], request_id: u64) {
+        let mut fields = &mut frame[HEADER_BYTES..Self::ENTRIES_OFFSET];
+        for position in [self.start, self.end, self.saved, self.horizon] {
+            fields.put_u64_le(position.0);
+        }
+        fields.put_u64_le(self.shard_map_version);
+        fields.put_u64_le(self.shard_set_digest);
+        write_header(frame, FrameKind::Records, request_id, WHOLE_REQUEST);
+    }
 }
 
 /// A filtered range of the saved log. Without entries it only reports progress.
@@ -46,15 +60,10 @@ pub struct RecordsFrame<'a> {
 impl<'a> RecordsFrame<'a> {
     /// Appends the frame to `output`. `request_id` is that of the subscribe request.
     pub fn encode(&self, output: &mut BytesMut, request_id: u64) {
-        let header = &self.header;
-        encode_frame(output, FrameKind::Records, request_id, WHOLE_REQUEST, |body| {
-            for position in [header.start, header.end, header.saved, header.horizon] {
-                body.put_u64_le(position.0);
-            }
-            body.put_u64_le(header.shard_map_version);
-            body.put_u64_le(header.shard_set_digest);
-            body.put_slice(self.entries);
-        });
+        let start = output.len();
+        output.put_slice(&[0; RecordsHeader::ENTRIES_OFFSET]);
+        output.put_slice(self.entries);
+        self.header.complete_frame(&mut output[start..], request_id);
     }
 
     /// Decodes a frame's body. [`decode_entry`] decodes its entries.
@@ -135,6 +144,21 @@ pub fn encode_record_entry(
     for part in payload_parts {
         entries.put_slice(part);
     }
+}
+
+/// Appends a record whose payload is the first `length` bytes of `padded_payload`. A copy of constant
+/// size has no branch on `length`, which varies unpredictably.
+#[inline(always)]
+pub fn encode_padded_record_entry<const N: usize>(
+    entries: &mut Vec<u8>,
+    page_id: PageId,
+    position: Position,
+    padded_payload: &[u8; N],
+    length: usize,
+) {
+    encode_entry_header(entries, position, length as u32, page_id);
+    entries.extend_from_slice(padded_payload);
+    entries.truncate(entries.len() - padded_payload[length..].len());
 }
 
 /// Appends a truncation.

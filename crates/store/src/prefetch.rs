@@ -4,6 +4,8 @@
 //! are a few hundred instructions away. So callers give each level of pointers a tight loop of its
 //! own over a batch of pages. Nothing here affects a result.
 
+pub(crate) use surgepage_format::prefetch_line;
+
 /// The pages in a batch, and in a batch of records, which has many repeated pages.
 pub(crate) const BATCH_PAGES: usize = 32;
 pub(crate) const MAX_BATCH_PAGES: usize = 64;
@@ -12,17 +14,6 @@ pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
 /// The hardware's own prefetcher continues after this many sequential bytes.
 const MAX_PREFETCHED_BYTES: usize = 512;
-
-/// Starts to load the cache line at `address`, which may be invalid. It does nothing on architectures
-/// other than x86-64.
-#[inline(always)]
-pub(crate) fn prefetch_line(_address: *const u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on memory.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-}
 
 /// Starts to load `value` into the CPU cache.
 #[inline(always)]

@@ -139,6 +139,12 @@ impl Target {
         self.queue_frame(|output| encode_error(output, self.request_id, WHOLE_REQUEST, error));
     }
 
+    fn record_progress(&mut self, header: &RecordsHeader) {
+        if header.end > header.start {
+            self.deferral_time = None;
+        }
+    }
+
     fn queue_frame(&self, encode: impl FnOnce(&mut BytesMut)) {
         // The check holds the queue's lock, so no frame follows the reply to a newer subscription.
         self.connection.sender.send(|output| {
@@ -151,9 +157,7 @@ impl Target {
 
 impl FrameTarget for Target {
     fn send_frame(&mut self, frame: &RecordsFrame<'_>) {
-        if frame.header.end > frame.header.start {
-            self.deferral_time = None;
-        }
+        self.record_progress(&frame.header);
         if let Some(sent_bytes) = &mut self.sent_bytes {
             // In a large cluster, a round of redundant heartbeats would delay the next commit.
             let is_heartbeat = frame.header.start == frame.header.end && !frame.is_partial();
@@ -172,6 +176,20 @@ impl FrameTarget for Target {
                 *pending_frames = SPARE_BUFFER.take();
             }
             frame.encode(&mut pending_frames, self.request_id);
+        }
+    }
+
+    fn send_incomplete_frame(&mut self, header: RecordsHeader, frame: &mut [u8]) {
+        // The frames of a multiplexed connection share one write instead.
+        if !self.is_live || self.sent_bytes.is_some() {
+            let entries = &frame[RecordsHeader::ENTRIES_OFFSET..];
+            return self.send_frame(&RecordsFrame { header, entries });
+        }
+        self.record_progress(&header);
+        header.complete_frame(frame, self.request_id);
+        let _cancellation_guard = self.connection.lock_pending_frames();
+        if !self.is_closed() {
+            self.connection.sender.send_now(frame);
         }
     }
 

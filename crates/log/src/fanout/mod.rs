@@ -13,8 +13,10 @@ use surgepage_protocol::page_changes::{PAGE_IDS_DIGEST, PageChangeEncoder};
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
-use self::sink::{BatchSink, UNCONDITIONAL_ROUTE_COUNT};
+use self::sink::{BatchSink, StagingArea, UNCONDITIONAL_ROUTE_COUNT};
 use crate::entry::Entry;
+
+const ENTRIES_OFFSET: usize = RecordsHeader::ENTRIES_OFFSET;
 
 /// A frame ends at the first change of position after this many bytes. A fan-out that is behind
 /// then still works within the CPU cache (journal/design/log/standby-source.md).
@@ -30,6 +32,11 @@ const MAX_RETAINED_BUFFER_BYTES: usize = 512 << 10;
 pub trait FrameTarget {
     /// Takes the next frame.
     fn send_frame(&mut self, frame: &RecordsFrame<'_>);
+
+    /// Takes the next frame as input for [`RecordsHeader::complete_frame`], which saves a copy.
+    fn send_incomplete_frame(&mut self, header: RecordsHeader, frame: &mut [u8]) {
+        self.send_frame(&RecordsFrame { header, entries: &frame[ENTRIES_OFFSET..] });
+    }
 
     /// Identifies the connection. Its targets get their frames consecutively.
     fn get_connection_id(&self) -> u64 {
@@ -63,7 +70,8 @@ pub struct Subscriber<Target> {
     page_ids: Option<Box<PageChangeEncoder>>,
     shard_set_digest: u64,
     sent: Position,
-    entries: Vec<u8>,
+    /// The next frame: room for its headers, and its entries so far.
+    frame: Vec<u8>,
     last_entry_position: Position,
 }
 
@@ -71,7 +79,6 @@ impl<Target: FrameTarget> Subscriber<Target> {
     /// Creates a subscription to the records of `shards` after `start`.
     pub fn new(target: Target, start: Position, shards: Option<ShardSet>) -> Self {
         let shard_set_digest = shards.as_ref().map_or(0, ShardSet::compute_digest);
-        let entries = Vec::new();
         Self {
             target,
             accepts_partial_frames: false,
@@ -79,7 +86,7 @@ impl<Target: FrameTarget> Subscriber<Target> {
             page_ids: None,
             shard_set_digest,
             sent: start,
-            entries,
+            frame: vec![0; ENTRIES_OFFSET],
             last_entry_position: start,
         }
     }
@@ -117,7 +124,7 @@ impl<Target: FrameTarget> Subscriber<Target> {
     }
 
     /// Returns the buffer for an entry at `position`, or `None` if that is already sent.
-    #[inline]
+    #[inline(always)]
     fn prepare_entry(
         &mut self,
         position: Position,
@@ -126,20 +133,30 @@ impl<Target: FrameTarget> Subscriber<Target> {
         if position <= self.sent {
             return None;
         }
-        if self.entries.len() >= FULL_FRAME_BYTES && position > self.last_entry_position {
+        if self.frame.len() >= ENTRIES_OFFSET + FULL_FRAME_BYTES {
+            self.send_full_frame(position, progress);
+        }
+        self.last_entry_position = position;
+        Some(&mut self.frame)
+    }
+
+    /// Sends the entries before one at `position`, unless they must share its frame.
+    #[cold]
+    fn send_full_frame(&mut self, position: Position, progress: &LogProgress) {
+        if position > self.last_entry_position {
             self.send_frame(self.last_entry_position, progress);
             self.target.flush_frames();
-        } else if self.entries.len() >= PARTIAL_FRAME_BYTES && self.accepts_partial_frames {
+        } else if self.frame.len() >= ENTRIES_OFFSET + PARTIAL_FRAME_BYTES
+            && self.accepts_partial_frames
+        {
             self.send_frame(self.sent, progress);
             self.target.flush_frames();
         }
-        self.last_entry_position = position;
-        Some(&mut self.entries)
     }
 
     fn send_frame(&mut self, end: Position, progress: &LogProgress) {
         if let Some(page_ids) = &mut self.page_ids {
-            page_ids.finish_frame(&mut self.entries, end);
+            page_ids.finish_frame(&mut self.frame, end);
         }
         let header = RecordsHeader {
             start: self.sent,
@@ -150,9 +167,9 @@ impl<Target: FrameTarget> Subscriber<Target> {
             shard_map_version: progress.shard_map_version,
             shard_set_digest: self.shard_set_digest,
         };
-        self.target.send_frame(&RecordsFrame { header, entries: &self.entries });
-        self.entries.clear();
-        self.entries.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        self.target.send_incomplete_frame(header, &mut self.frame);
+        self.frame.truncate(ENTRIES_OFFSET);
+        self.frame.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         self.sent = end;
     }
 }
@@ -163,6 +180,7 @@ pub struct Fanout<Target> {
     /// The end of the last batch.
     position: Position,
     router: Router<Target>,
+    staging: Box<StagingArea>,
 }
 
 struct Router<Target> {
@@ -174,17 +192,14 @@ struct Router<Target> {
     route_starts: Vec<u32>,
     /// Subscriber indexes by shard, then those of the subscribers to whole batches, then padding.
     routes: Vec<u32>,
-    /// The buffer of [`BatchSink::flush_records`], for record and subscriber indexes.
-    deliveries: Vec<(u32, u32)>,
 }
 
 impl<Target: FrameTarget> Fanout<Target> {
     /// Creates a fan-out without subscribers, whose next batch includes `position` or starts there.
     pub fn new(format: Arc<dyn RecordFormat>, shard_count: u32, position: Position) -> Self {
-        let (progress, subscribers, route_starts, routes, deliveries) = Default::default();
-        let router =
-            Router { shard_count, progress, subscribers, route_starts, routes, deliveries };
-        Self { format, position, router }
+        let (progress, subscribers, route_starts, routes, staging) = Default::default();
+        let router = Router { shard_count, progress, subscribers, route_starts, routes };
+        Self { format, position, router, staging }
     }
 
     /// Returns the end of the last batch.
@@ -262,7 +277,7 @@ impl<Target: FrameTarget> Fanout<Target> {
             subscriber.push_whole_batch(&*self.format, start, records, &router.progress)?;
         }
         if whole_batch_routes.len() < router.subscribers.len() {
-            let mut sink = BatchSink::new(router, records);
+            let mut sink = BatchSink::new(router, &mut self.staging, records);
             self.format.split_batch(start, records, &mut sink)?;
             sink.flush_records();
         }

@@ -4,9 +4,11 @@
 //! staged, and each step runs for all of them without a branch on that number
 //! (journal/design/log/fan-out.md).
 
-use surgepage_format::{PageId, Position, RecordSink, Truncation};
-use surgepage_protocol::records::{encode_record_entry, encode_truncation_entry};
-use surgepage_protocol::shard::ShardId;
+use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation, prefetch_line};
+use surgepage_protocol::records::{
+    encode_padded_record_entry, encode_record_entry, encode_truncation_entry,
+};
+use surgepage_protocol::shard::{ShardId, StripeHasher};
 
 use super::{FrameTarget, Router};
 
@@ -17,94 +19,150 @@ const MAX_STAGED_RECORDS: usize = 64;
 /// as much padding.
 pub(super) const UNCONDITIONAL_ROUTE_COUNT: usize = 2;
 
+/// A payload of up to this size is copied with the bytes that follow it.
+const PADDED_PAYLOAD_BYTES: usize = 192;
+
+/// Another thread has received the batch, and a split finds each record only from the previous one.
+/// So each record prefetches the cache lines at these distances.
+const PREFETCH_OFFSETS: [usize; 3] = [1024, 1088, 1152];
+
+/// A record whose payload is a range of the batch.
 #[derive(Clone, Copy, Default)]
-struct StagedRecord<'a> {
-    page_id: PageId,
+struct StagedRecord {
+    file: FileId,
     position: Position,
-    payload: &'a [u8],
-    route_start: u32,
-    route_end: u32,
+    block: u32,
+    payload_offset: u32,
+    payload_length: u32,
+}
+
+/// The buffers of a [`BatchSink`], which outlast a batch.
+pub(super) struct StagingArea {
+    records: [StagedRecord; MAX_STAGED_RECORDS],
+    /// The record index and the subscriber index of each copy.
+    deliveries: Vec<(u32, u32)>,
+}
+
+impl Default for StagingArea {
+    fn default() -> Self {
+        Self { records: [StagedRecord::default(); MAX_STAGED_RECORDS], deliveries: Vec::new() }
+    }
 }
 
 pub(super) struct BatchSink<'a, Target> {
     router: &'a mut Router<Target>,
+    staging: &'a mut StagingArea,
     batch: &'a [u8],
-    records: [StagedRecord<'a>; MAX_STAGED_RECORDS],
     record_count: usize,
 }
 
 impl<'a, Target: FrameTarget> BatchSink<'a, Target> {
-    pub fn new(router: &'a mut Router<Target>, batch: &'a [u8]) -> Self {
-        Self {
-            router,
-            batch,
-            records: [StagedRecord::default(); MAX_STAGED_RECORDS],
-            record_count: 0,
-        }
+    pub fn new(
+        router: &'a mut Router<Target>,
+        staging: &'a mut StagingArea,
+        batch: &'a [u8],
+    ) -> Self {
+        Self { router, staging, batch, record_count: 0 }
     }
 
     /// Copies the staged records. It must be called at the end of the batch.
     #[inline(never)]
     pub fn flush_records(&mut self) {
-        let records = &self.records[..std::mem::take(&mut self.record_count)];
-        let Router { routes, deliveries, subscribers, progress, .. } = &mut *self.router;
-        deliveries.clear();
-        for (record_index, record) in (0..).zip(records) {
-            let (start, end) = (record.route_start as usize, record.route_end as usize);
-            let (delivery_count, middle) =
-                (deliveries.len() + end - start, start + UNCONDITIONAL_ROUTE_COUNT);
-            deliveries.extend(routes[start..middle].iter().map(|index| (record_index, *index)));
-            if end > middle {
-                deliveries.extend(routes[middle..end].iter().map(|index| (record_index, *index)));
-            }
-            deliveries.truncate(delivery_count);
-        }
-        for &(record_index, subscriber_index) in &*deliveries {
-            let StagedRecord { page_id, position, payload, .. } = records[record_index as usize];
-            if let Some(entries) =
-                subscribers[subscriber_index as usize].prepare_entry(position, progress)
-            {
-                encode_record_entry(entries, page_id, position, &[payload]);
+        let StagingArea { records, deliveries } = &mut *self.staging;
+        let staged_records = &records[..std::mem::take(&mut self.record_count)];
+        let delivery_count = list_deliveries(self.router, staged_records, deliveries);
+        let Router { subscribers, progress, .. } = &mut *self.router;
+        let (subscribers, batch) = (&mut subscribers[..], self.batch);
+        for &(record_index, subscriber_index) in &deliveries[..delivery_count] {
+            let StagedRecord { file, position, block, payload_offset, payload_length } =
+                records[record_index as usize % MAX_STAGED_RECORDS];
+            let subscriber = &mut subscribers[subscriber_index as usize];
+            let Some(entries) = subscriber.prepare_entry(position, progress) else { continue };
+            let (bytes, length) = (&batch[payload_offset as usize..], payload_length as usize);
+            let page_id = PageId { file, block };
+            match bytes.first_chunk::<PADDED_PAYLOAD_BYTES>() {
+                Some(payload) if length <= PADDED_PAYLOAD_BYTES => {
+                    encode_padded_record_entry(entries, page_id, position, payload, length)
+                }
+                _ => encode_record_entry(entries, page_id, position, &[&bytes[..length]]),
             }
         }
     }
 
-    /// Returns the payload with the batch's lifetime, if it is one range of the batch.
+    /// Returns the payload's offset and length, if it is one range of the batch.
     #[inline]
-    fn find_in_batch(&self, payload_parts: &[&[u8]]) -> Option<&'a [u8]> {
+    fn find_in_batch(&self, payload_parts: &[&[u8]]) -> Option<(u32, u32)> {
         let [payload] = payload_parts else { return None };
-        let offset = payload.as_ptr().addr().checked_sub(self.batch.as_ptr().addr())?;
-        self.batch.get(offset..)?.get(..payload.len())
+        let offset = payload.as_ptr().addr().wrapping_sub(self.batch.as_ptr().addr());
+        // An entry has under 4 GiB, and a payload that starts in its batch ends there too.
+        (offset < self.batch.len()).then_some((offset as u32, payload.len() as u32))
     }
 
     #[inline(never)]
-    fn copy_unstaged_record(&mut self, record: StagedRecord, payload_parts: &[&[u8]]) {
+    fn copy_unstaged_record(&mut self, page_id: PageId, position: Position, parts: &[&[u8]]) {
         if self.record_count > 0 {
             self.flush_records();
         }
-        let Router { routes, subscribers, progress, .. } = &mut *self.router;
-        for &index in &routes[record.route_start as usize..record.route_end as usize] {
-            if let Some(entries) =
-                subscribers[index as usize].prepare_entry(record.position, progress)
-            {
-                encode_record_entry(entries, record.page_id, record.position, payload_parts);
+        let Router { shard_count, route_starts, routes, subscribers, progress } = &mut *self.router;
+        let shard = ShardId::for_page(page_id, *shard_count).0 as usize;
+        for &index in &routes[route_starts[shard] as usize..route_starts[shard + 1] as usize] {
+            if let Some(entries) = subscribers[index as usize].prepare_entry(position, progress) {
+                encode_record_entry(entries, page_id, position, parts);
             }
         }
     }
 }
 
+/// Writes the deliveries of `records` to the start of `deliveries`, and returns their count.
+#[inline]
+fn list_deliveries<Target>(
+    Router { shard_count, route_starts, routes, .. }: &Router<Target>,
+    records: &[StagedRecord],
+    deliveries: &mut Vec<(u32, u32)>,
+) -> usize {
+    let (route_starts, routes) = (&route_starts[..], &routes[..]);
+    let (mut hasher, mut ranges) = (StripeHasher::new(FileId(0)), [[0; 2]; MAX_STAGED_RECORDS]);
+    let mut required_count = UNCONDITIONAL_ROUTE_COUNT;
+    for (&StagedRecord { file, block, .. }, range) in records.iter().zip(&mut ranges) {
+        let hash = hasher.hash_stripe(PageId { file, block });
+        let shard = ShardId::for_stripe_hash(hash, *shard_count).0 as usize;
+        range.copy_from_slice(&route_starts[shard..shard + 2]);
+        required_count += (range[1] - range[0]) as usize;
+    }
+    if deliveries.len() < required_count {
+        deliveries.resize(required_count, (0, 0));
+    }
+    let (deliveries, mut delivery_count) = (&mut deliveries[..], 0);
+    for (record_index, &[start, end]) in (0..).zip(&ranges[..records.len()]) {
+        let (start, route_count) = (start as usize, (end - start) as usize);
+        let mut add_deliveries = |count| {
+            let slots = &mut deliveries[delivery_count..delivery_count + count];
+            for (slot, &subscriber_index) in slots.iter_mut().zip(&routes[start..start + count]) {
+                *slot = (record_index, subscriber_index);
+            }
+        };
+        add_deliveries(UNCONDITIONAL_ROUTE_COUNT);
+        if route_count > UNCONDITIONAL_ROUTE_COUNT {
+            add_deliveries(route_count);
+        }
+        delivery_count += route_count;
+    }
+    delivery_count
+}
+
 impl<Target: FrameTarget> RecordSink for BatchSink<'_, Target> {
     fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
-        let shard = ShardId::for_page(page_id, self.router.shard_count).0 as usize;
-        let (route_end, route_start) =
-            (self.router.route_starts[shard + 1], self.router.route_starts[shard]);
-        let build_record =
-            |payload| StagedRecord { page_id, position, payload, route_start, route_end };
-        let Some(payload) = self.find_in_batch(payload_parts) else {
-            return self.copy_unstaged_record(build_record(&[]), payload_parts);
+        let Some((payload_offset, payload_length)) = self.find_in_batch(payload_parts) else {
+            return self.copy_unstaged_record(page_id, position, payload_parts);
         };
-        self.records[self.record_count] = build_record(payload);
-        self.record_count += usize::from(route_start < route_end);
+        let payload_end = payload_parts[0].as_ptr_range().end;
+        for offset in PREFETCH_OFFSETS {
+            prefetch_line(payload_end.wrapping_add(offset));
+        }
+        let PageId { file, block } = page_id;
+        self.staging.records[self.record_count % MAX_STAGED_RECORDS] =
+            StagedRecord { file, position, block, payload_offset, payload_length };
+        self.record_count += 1;
         if self.record_count == MAX_STAGED_RECORDS {
             self.flush_records();
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use surgepage_format::{PageId, mix_bits};
+use surgepage_format::{FileId, PageId, mix_bits};
 
 pub use self::delta::{ShardMapDelta, ShardMapId};
 pub use self::topology::ServingTopology;
@@ -26,15 +26,44 @@ pub struct ShardId(pub u32);
 /// Returns the hash of the stripe that holds `page_id`. Stored data depends on its exact result.
 #[inline]
 pub fn hash_stripe(page_id: PageId) -> u64 {
-    let file_hash = mix_bits(mix_bits((page_id.file.0 >> 64) as u64) ^ page_id.file.0 as u64);
-    mix_bits(file_hash.wrapping_add((page_id.block / STRIPE_PAGES).into()))
+    StripeHasher::new(page_id.file).hash_stripe(page_id)
+}
+
+/// Computes [`hash_stripe`] for many pages, with a third of the work while their file is the same.
+#[derive(Clone, Copy, Debug)]
+pub struct StripeHasher {
+    file: FileId,
+    file_hash: u64,
+}
+
+impl StripeHasher {
+    /// Creates a hasher whose last page was in `file`.
+    #[inline]
+    pub fn new(file: FileId) -> Self {
+        Self { file, file_hash: mix_bits(mix_bits((file.0 >> 64) as u64) ^ file.0 as u64) }
+    }
+
+    /// Returns [`hash_stripe`] of `page_id`.
+    #[inline]
+    pub fn hash_stripe(&mut self, page_id: PageId) -> u64 {
+        if page_id.file != self.file {
+            *self = Self::new(page_id.file);
+        }
+        mix_bits(self.file_hash.wrapping_add((page_id.block / STRIPE_PAGES).into()))
+    }
 }
 
 impl ShardId {
     /// Returns the shard of `page_id`.
     #[inline]
     pub fn for_page(page_id: PageId, shard_count: u32) -> Self {
-        Self((((hash_stripe(page_id) >> 32) * u64::from(shard_count)) >> 32) as u32)
+        Self::for_stripe_hash(hash_stripe(page_id), shard_count)
+    }
+
+    /// Returns the shard of the pages whose [`hash_stripe`] is `hash`.
+    #[inline]
+    pub fn for_stripe_hash(hash: u64, shard_count: u32) -> Self {
+        Self((((hash >> 32) * u64::from(shard_count)) >> 32) as u32)
     }
 }
 
