@@ -143,8 +143,10 @@ impl IndexGrowth {
     #[inline]
     fn hash_page(&self, PageId { file, block }: PageId) -> (u64, u32) {
         let stripe_key = self.truncation_count << 32 | u64::from(block / STRIPE_PAGES);
-        let words = [stripe_key, file.0 as u64, (file.0 >> 64) as u64];
-        (words.into_iter().fold(0, |hash, word| mix_bits(hash ^ word)), 1 << (block % STRIPE_PAGES))
+        // Odd factors and the rotation keep the files of small ids apart in the upper half too.
+        let file_key = (file.0 as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            ^ ((file.0 >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(29);
+        (mix_bits(file_key ^ stripe_key), 1 << (block % STRIPE_PAGES))
     }
 
     /// Returns the index and the tag of a stripe in `recent_stripes`, and its known pages.
