@@ -22,6 +22,10 @@ const MAX_PEER_QUEUE_BYTES: usize = 64 << 20;
 /// A message up to this size is written by the thread that produced it, which saves a wake-up.
 const MAX_IMMEDIATE_BYTES: usize = 32 << 10;
 
+/// The most connections whose replies one thread writes in turn, which takes under 1 ms. Those of
+/// further connections leave through their own tasks.
+const MAX_UNFLUSHED_CONNECTIONS: usize = 128;
+
 /// Where a reply goes.
 pub(crate) enum Responder {
     Connection { sender: FrameSender, request_id: u64, _permit: Option<OwnedSemaphorePermit> },
@@ -40,6 +44,11 @@ pub(crate) struct DeferredOutput {
     /// A leader's messages without entries. Sending one takes tens of microseconds, for which a
     /// follower's acknowledgement would otherwise wait.
     pub notifications: Vec<(FrameSender, BytesMut)>,
+    /// The connections with earlier replies that the network thread has not written yet. It is
+    /// overloaded then, so the thread of this step writes them.
+    pub overdue_senders: Vec<FrameSender>,
+    /// Whether [`Driver::unflushed_senders`] has become non-empty.
+    pub has_unflushed_replies: bool,
     pub reads: Vec<EntryRead>,
     pub gate_record: Option<GateRecord>,
 }
@@ -48,6 +57,8 @@ pub(crate) struct DeferredOutput {
 pub(crate) struct Driver {
     pub replica: Replica,
     pub peer_senders: BTreeMap<ReplicaId, FrameSender>,
+    /// The connections whose replies wait for [`FrameSender::flush_frames`].
+    pub unflushed_senders: Vec<FrameSender>,
     pub sync_latency: LatencyHistogram,
     start_time: Instant,
     /// When the timer task wakes next.
@@ -64,6 +75,7 @@ impl Driver {
         Self {
             replica,
             peer_senders: BTreeMap::new(),
+            unflushed_senders: Vec::new(),
             sync_latency: LatencyHistogram::default(),
             start_time: Instant::now(),
             timer_deadline: Instant::now(),
@@ -94,9 +106,14 @@ impl Driver {
             // The writer thread ends only after a failure, which stops the process.
             let _ = self.write_sender.send(write);
         }
+        let has_many_replies = self.output.replies.len() > 1;
+        let overdue_senders =
+            if has_many_replies { std::mem::take(&mut self.unflushed_senders) } else { Vec::new() };
         self.send_replies();
         DeferredOutput {
             notifications,
+            overdue_senders,
+            has_unflushed_replies: has_many_replies && !self.unflushed_senders.is_empty(),
             reads: std::mem::take(&mut self.output.reads),
             gate_record: self.output.gate_record.take(),
         }
@@ -132,7 +149,7 @@ impl Driver {
     }
 
     fn send_replies(&mut self) {
-        // Many replies leave through their connections' tasks, without holding the replica.
+        // Many replies are only queued here, in order, and leave once the replica is unlocked.
         let is_immediate = self.output.replies.len() == 1;
         for (token, reply) in self.output.replies.drain(..) {
             match self.responders.remove(&token).expect("a request has one reply") {
@@ -143,7 +160,12 @@ impl Driver {
                     sender.send_now(&self.frame_buffer);
                 }
                 Responder::Connection { sender, request_id, .. } => {
-                    sender.send(|output| encode_reply(output, request_id, &reply))
+                    let encode = |output: &mut _| encode_reply(output, request_id, &reply);
+                    if self.unflushed_senders.len() >= MAX_UNFLUSHED_CONNECTIONS {
+                        sender.send(encode);
+                    } else if sender.hold_frames(encode) {
+                        self.unflushed_senders.push(sender);
+                    }
                 }
             }
         }

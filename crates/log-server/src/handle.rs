@@ -20,7 +20,9 @@ use surgepage_protocol::control::log::{FetchEntry, ReplicaStatus};
 use surgepage_protocol::control::problem::{Impact, Problem, ProblemSet, Warning};
 use surgepage_protocol::frame::FrameKind;
 use surgepage_protocol::{NodeId, ReplicaId, ServiceError};
-use surgepage_transport::{Connection, Connector, Endpoint, TransportError, parse_reply};
+use surgepage_transport::{
+    Connection, Connector, Endpoint, FrameSender, TransportError, parse_reply,
+};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::time::timeout;
 
@@ -67,6 +69,7 @@ pub(crate) struct LogNode {
     driver: Mutex<Driver>,
     saved_position: watch::Sender<Position>,
     pub timer_wakeup: Notify,
+    reply_wakeup: Notify,
     pub maintenance_wakeup: Notify,
     /// Held during the maintenance methods of `storage`.
     pub maintenance_lock: Mutex<()>,
@@ -114,6 +117,7 @@ impl LogHandle {
             driver: Mutex::new(Driver::new(replica, write_sender)),
             saved_position: watch::Sender::new(saved),
             timer_wakeup: Notify::new(),
+            reply_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
             maintenance_lock: Mutex::new(()),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
@@ -262,9 +266,22 @@ impl LogHandle {
             self.0.timer_wakeup.notify_one();
         }
         drop(driver);
+        if output.has_unflushed_replies {
+            self.0.reply_wakeup.notify_one();
+        }
         output.notifications.iter().for_each(|(sender, frame)| sender.send_now(frame));
+        output.overdue_senders.iter().for_each(FrameSender::flush_frames);
         output.reads.into_iter().for_each(|read| self.spawn_entry_read(read));
         result
+    }
+
+    /// Writes the replies of each commit, which costs less than a task for each connection.
+    pub(crate) async fn flush_replies(self) {
+        loop {
+            self.0.reply_wakeup.notified().await;
+            let senders = std::mem::take(&mut self.lock_driver().unflushed_senders);
+            senders.iter().for_each(FrameSender::flush_frames);
+        }
     }
 
     /// Returns the address of `peer` in `record`, unless that has another address for this replica.

@@ -1,8 +1,8 @@
 //! Runs one [`surgepage_log::Replica`] on real sockets, files and time.
 //!
 //! The replica sits behind one mutex. Whichever thread has an input steps it and queues its
-//! output, so no input waits for a thread switch. One thread writes and syncs the segments, and
-//! one carries the traffic between replicas, which so never queues behind that of clients.
+//! output, so no input waits for a thread switch. One thread serves clients, one carries the traffic
+//! between replicas, one writes and syncs the segments, and one feeds the subscribers.
 
 mod append_queue;
 mod archive;
@@ -30,6 +30,7 @@ mod shard_map_cache;
 mod shard_maps;
 mod startup;
 mod subscription;
+mod threads;
 mod timers;
 mod warnings;
 mod witness;
@@ -54,15 +55,6 @@ pub use handle::LogHandle;
 pub use mark_file::get_mark_path;
 pub use offline::OfflineLog;
 pub use witness::get_witness_path;
-
-/// More threads than this only contend for the replica, unless thousands of workers report to it.
-const BASE_NETWORK_THREADS: usize = 2;
-
-const WORKERS_PER_EXTRA_THREAD: usize = 2500;
-
-/// A busy network thread polls its sockets after this many tasks. Tokio's default of 61 appends
-/// takes longer than a commit.
-const TASKS_PER_SOCKET_POLL: u32 = 8;
 
 /// Only copies of a large batch reach this size. The heap does not retain them.
 const LARGE_BLOCK_BYTES: i32 = 8 << 20;
@@ -118,21 +110,10 @@ pub fn run_accepting_loss(
 ) -> Result<(), LogServerError> {
     let config = ClusterConfig { is_node_process: true, ..config };
     surgepage_disk::limit_heap_retention(LARGE_BLOCK_BYTES);
-    let thread_count = (BASE_NETWORK_THREADS + count_workers(&config) / WORKERS_PER_EXTRA_THREAD)
-        .min(std::thread::available_parallelism()?.get());
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .event_interval(TASKS_PER_SOCKET_POLL)
-        .thread_name("log-network")
-        .enable_all()
-        .build()?;
+    let runtime = threads::build_network_runtime(&config)?;
     let result = runtime.block_on(serve_replica(Arc::new(config), id, format, accepted_start));
     runtime.shutdown_background();
     result
-}
-
-fn count_workers(config: &ClusterConfig) -> usize {
-    config.page_servers.iter().map(|server| usize::from(server.worker_count)).sum()
 }
 
 async fn serve_replica(
@@ -168,6 +149,7 @@ async fn serve_replica(
     damage.into_iter().for_each(|damage| startup::report_damage(&handle, damage));
     let peer_runtime = peer::spawn_peer_thread(&handle)?;
     tokio::spawn(timers::run_timers(handle.clone()));
+    tokio::spawn(handle.clone().flush_replies());
     tokio::spawn(gate_record::store_records(handle.clone()));
     tokio::spawn(warnings::sample_warnings(handle.clone()));
     tokio::spawn(oversized_batches::measure_oversized_batches(handle.clone()));

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::LogHandle;
 use crate::handle::connect_to_peer;
+use crate::threads::spawn_runtime_thread;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
@@ -36,14 +37,11 @@ const MAX_NAMED_NODES: usize = 10;
 /// Starts the thread of the outgoing connections, and returns its runtime for the incoming ones
 /// (journal/design/log/commit-tail.md).
 pub(crate) fn spawn_peer_thread(handle: &LogHandle) -> std::io::Result<runtime::Handle> {
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = spawn_runtime_thread("log-peers")?;
     for &peer in &handle.0.peer_ids {
         runtime.spawn(maintain_link(handle.clone(), peer));
     }
-    let runtime_handle = runtime.handle().clone();
-    let run_tasks = move || runtime.block_on(std::future::pending::<()>());
-    std::thread::Builder::new().name("log-peers".into()).spawn(run_tasks)?;
-    Ok(runtime_handle)
+    Ok(runtime)
 }
 
 impl LogHandle {

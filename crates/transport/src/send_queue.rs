@@ -60,6 +60,20 @@ impl QueueState {
         self.batch.remaining() + self.writing_bytes
     }
 
+    /// Returns whether nothing else will send the new frames.
+    #[inline]
+    fn extend_batch(&mut self, extend: impl FnOnce(&mut Batch)) -> bool {
+        if self.has_failed {
+            return false;
+        }
+        let was_empty = !self.batch.has_remaining();
+        extend(&mut self.batch);
+        if self.is_blocked || self.counts_queued_output {
+            self.update_backlog();
+        }
+        was_empty
+    }
+
     fn set_blocked(&mut self, is_blocked: bool) {
         if std::mem::replace(&mut self.is_blocked, is_blocked) || is_blocked {
             self.recovery_bytes = RECOVERY_BYTES;
@@ -116,16 +130,36 @@ impl SendQueue {
         self.extend_batch(state, |batch| batch.buffer.extend_from_slice(frames));
     }
 
+    pub fn hold_frames(&self, encode: impl FnOnce(&mut BytesMut)) -> bool {
+        self.lock_state().extend_batch(|batch| encode(&mut batch.buffer))
+    }
+
+    pub fn flush_frames(&self) {
+        let mut guard = self.lock_state();
+        let state = &mut *guard;
+        if state.writing_bytes == 0
+            && !state.is_blocked
+            && !fault::is_sending_delayed(self.peer_kind)
+            && let Some(stream) = &mut state.idle_stream
+        {
+            let byte_count = state.batch.remaining();
+            if stream.try_write_all(&mut state.batch).is_ok() {
+                state.batch = Batch::default();
+                state.recovery_bytes = state.recovery_bytes.saturating_sub(byte_count);
+                state.set_blocked(false);
+                drop(guard);
+                return self.has_drained.notify_waiters();
+            }
+            state.writing_bytes = stream.get_unsent_bytes();
+            state.set_blocked(true);
+        }
+        drop(guard);
+        self.has_frames.notify_one();
+    }
+
     #[inline]
     fn extend_batch(&self, mut state: MutexGuard<QueueState>, extend: impl FnOnce(&mut Batch)) {
-        if state.has_failed {
-            return;
-        }
-        let was_empty = !state.batch.has_remaining();
-        extend(&mut state.batch);
-        if state.is_blocked || state.counts_queued_output {
-            state.update_backlog();
-        }
+        let was_empty = state.extend_batch(extend);
         drop(state);
         if was_empty {
             self.has_frames.notify_one();

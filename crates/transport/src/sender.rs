@@ -76,6 +76,18 @@ impl FrameSender {
         self.queue.send_now(frames);
     }
 
+    /// Like [`Self::send`], but wakes no task. If it returns `true`, the caller must call
+    /// [`Self::flush_frames`] soon. Otherwise the frames leave with earlier ones.
+    #[must_use]
+    pub fn hold_frames(&self, encode: impl FnOnce(&mut BytesMut)) -> bool {
+        self.queue.hold_frames(encode)
+    }
+
+    /// Writes the queued frames during the call if the connection is idle, or else wakes its task.
+    pub fn flush_frames(&self) {
+        self.queue.flush_frames();
+    }
+
     /// Calls [`Self::send_now`] with the frames that `encode` appends.
     #[inline]
     pub fn encode_and_send_now(&self, encode: impl FnOnce(&mut BytesMut)) {
@@ -133,15 +145,19 @@ mod tests {
         let sender = FrameSender::spawn(write_half, None, None, PeerKind::Clients);
         let mut random = fastrand::Rng::with_seed(1);
         // Each chunk is larger than the socket's buffers.
-        let (chunk_bytes, chunk_count) = (1 << 19, 4);
+        let (chunk_bytes, chunk_count) = (1 << 19, 5);
         let expected_bytes =
             Bytes::from_iter((0..chunk_bytes * chunk_count).map(|_| random.u8(..)));
-        for first_index in 0..3 {
+        for first_index in 0..4 {
             for (index, chunk) in (first_index..).zip(expected_bytes.chunks(chunk_bytes)) {
                 let parts = chunk.chunks(999).map(|part| expected_bytes.slice_ref(part));
-                match index % 3 {
+                match index % 4 {
                     0 => sender.send_parts(parts),
                     1 => sender.send_now(chunk),
+                    2 if sender.hold_frames(|output| output.extend_from_slice(chunk)) => {
+                        sender.flush_frames()
+                    }
+                    2 => {}
                     _ => sender.send(|output| output.extend_from_slice(chunk)),
                 }
                 assert!(sender.get_queued_bytes() > 0);

@@ -25,6 +25,7 @@ pub(crate) use self::session::SubscriptionSession;
 use self::target::Target;
 use crate::LogHandle;
 use crate::feed_trees::FeedService;
+use crate::threads::spawn_runtime_thread;
 
 /// How often an idle subscriber gets a frame.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(80);
@@ -46,8 +47,9 @@ impl Subscriptions {
     pub fn spawn(handle: LogHandle) -> io::Result<Self> {
         // This queue only holds subscribers that have passed through a partition's bounded one.
         let (catch_up_sender, catch_up_receiver) = mpsc::unbounded_channel();
-        let partitions = Arc::new(LivePartitions::spawn(&handle, catch_up_sender)?);
-        tokio::spawn(CatchUp::new(handle.clone()).feed_subscribers(catch_up_receiver));
+        let partitions = Arc::new(LivePartitions::new(catch_up_sender)?);
+        let catch_up = CatchUp::new(handle.clone()).feed_subscribers(catch_up_receiver);
+        spawn_runtime_thread("log-catch-up")?.spawn(catch_up);
         Ok(Self { handle, feeds: Arc::new(FeedService::new()), partitions })
     }
 }

@@ -14,6 +14,7 @@ use super::Subscribers;
 use super::live::LiveFanout;
 use super::target::{JoinSender, SubscriberConnection};
 use crate::LogHandle;
+use crate::threads::{count_workers, spawn_runtime_thread};
 
 const WORKERS_PER_PARTITION: usize = 100;
 
@@ -26,33 +27,20 @@ const MAX_QUEUED_JOINS: usize = 1024;
 pub(super) struct LivePartitions {
     catch_up_sender: mpsc::UnboundedSender<Subscribers>,
     max_thread_count: usize,
-    /// The only partition of a small cluster is a task, which saves a wake-up.
-    task_partition: JoinSender,
     state: Mutex<PartitionState>,
 }
 
 #[derive(Default)]
 struct PartitionState {
     /// These have their own threads, so that replication never queues behind their sends.
-    thread_partitions: Vec<JoinSender>,
+    partitions: Vec<JoinSender>,
     connection_count: u64,
 }
 
 impl LivePartitions {
-    pub fn spawn(
-        handle: &LogHandle,
-        catch_up_sender: mpsc::UnboundedSender<Subscribers>,
-    ) -> io::Result<Self> {
-        let (join_sender, join_receiver) = mpsc::channel(MAX_QUEUED_JOINS);
-        let fanout = LiveFanout::new(handle.clone(), catch_up_sender.clone());
-        tokio::spawn(fanout.feed_subscribers(join_receiver));
+    pub fn new(catch_up_sender: mpsc::UnboundedSender<Subscribers>) -> io::Result<Self> {
         let max_thread_count = MAX_PARTITION_COUNT.min(std::thread::available_parallelism()?.get());
-        Ok(Self {
-            catch_up_sender,
-            max_thread_count,
-            task_partition: join_sender.into(),
-            state: Mutex::default(),
-        })
+        Ok(Self { catch_up_sender, max_thread_count, state: Mutex::default() })
     }
 
     /// Assigns the connection of `sender` to the partition with the fewest connections.
@@ -63,26 +51,25 @@ impl LivePartitions {
     ) -> io::Result<SubscriberConnection> {
         // Servers may have been added since this replica read its configuration.
         let subscriber_count = handle.0.gauges.subscriber_count.load(Relaxed) as usize;
-        let worker_count = subscriber_count.max(crate::count_workers(handle.get_config()));
-        let thread_count = worker_count.div_ceil(WORKERS_PER_PARTITION).min(self.max_thread_count);
+        let worker_count = subscriber_count.max(count_workers(handle.get_config()));
+        let thread_count =
+            worker_count.div_ceil(WORKERS_PER_PARTITION).clamp(1, self.max_thread_count);
         let mut state = self.state.lock().expect("no holder panics");
-        if worker_count > WORKERS_PER_PARTITION && thread_count > state.thread_partitions.len() {
+        if thread_count > state.partitions.len() {
             let partition = self.spawn_thread(handle)?;
-            state.thread_partitions.push(partition);
+            state.partitions.push(partition);
         }
         state.connection_count += 1;
         let partition =
-            state.thread_partitions.iter().min_by_key(|partition| Arc::strong_count(partition));
-        let join_sender = partition.unwrap_or(&self.task_partition).clone();
+            state.partitions.iter().min_by_key(|partition| Arc::strong_count(partition));
+        let join_sender = partition.expect("thread_count is at least 1").clone();
         Ok(SubscriberConnection::new(state.connection_count, sender, join_sender))
     }
 
     fn spawn_thread(&self, handle: &LogHandle) -> io::Result<JoinSender> {
         let (join_sender, join_receiver) = mpsc::channel(MAX_QUEUED_JOINS);
         let fanout = LiveFanout::new(handle.clone(), self.catch_up_sender.clone());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let run_partition = move || runtime.block_on(fanout.feed_subscribers(join_receiver));
-        std::thread::Builder::new().name("log-fanout".into()).spawn(run_partition)?;
+        spawn_runtime_thread("log-fanout")?.spawn(fanout.feed_subscribers(join_receiver));
         Ok(join_sender.into())
     }
 }
