@@ -1,7 +1,6 @@
 //! When each page last changed, in a fixed amount of memory. What the table forgets rounds up.
 //!
-//! The log leader checks conditions with it, and a client's cache its fills
-//! (journal/design/log/conditional-commits.md).
+//! The log leader checks conditions with it (journal/design/log/conditional-commits.md).
 
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -149,12 +148,6 @@ impl ChangeTable {
         }
         PageStatus::Unknown
     }
-
-    /// Returns whether `page_id` is known to have no record and no truncation after `position`.
-    pub fn is_unchanged(&self, page_id: PageId, position: Position) -> bool {
-        self.check_records(PageHash::new(page_id), position) == PageStatus::Unchanged
-            && !self.iterate_truncations_after(position).any(|later| later.removes_page(page_id))
-    }
 }
 
 #[cfg(test)]
@@ -162,6 +155,16 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    impl ChangeTable {
+        /// Returns whether `page_id` is known to have no record and no truncation after `position`.
+        fn is_unchanged(&self, page_id: PageId, position: Position) -> bool {
+            self.check_records(PageHash::new(page_id), position) == PageStatus::Unchanged
+                && !self
+                    .iterate_truncations_after(position)
+                    .any(|later| later.removes_page(page_id))
+        }
+    }
 
     #[test]
     fn changes_outlast_an_advance_of_the_base() {

@@ -9,18 +9,20 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use slab::Slab;
 use surgepage_format::{FileId, PageId, Position};
-use surgepage_protocol::change_table::{ChangeTable, PageHash};
+use surgepage_protocol::change_table::PageHash;
 use surgepage_protocol::page_changes::PageChanges;
 use surgepage_protocol::planted_bug::PlantedBug;
 
+use super::recent_changes::RecentChanges;
 use crate::PageVersion;
 
 /// The memory of an entry beside its page, with the spare capacity of the tables.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 
-/// The table of recent changes takes this part of the cache, up to the limit.
-const CHANGE_TABLE_DIVISOR: usize = 16;
-const MAX_CHANGE_TABLE_BYTES: usize = 4 << 20;
+/// The recent changes take this part of the cache, up to the limit. That is 260,000 records, or 100 ms
+/// at 350 MB/s, whose scan costs about as much as a fetch.
+const RECENT_CHANGES_DIVISOR: usize = 16;
+const MAX_RECENT_CHANGES_BYTES: usize = 3 << 20;
 
 struct Entry {
     page_id: PageId,
@@ -69,22 +71,22 @@ pub struct PageCache {
     used_bytes: usize,
     capacity_bytes: usize,
     /// It tells whether a page has changed between its read and `feed_end`.
-    recent_changes: ChangeTable,
+    recent_changes: RecentChanges,
     feed_end: Position,
 }
 
 impl PageCache {
     /// Creates an empty cache of at most `byte_count` bytes, whose feed begins after `feed_start`.
     pub fn new(byte_count: usize, feed_start: Position) -> Self {
-        let table_bytes = MAX_CHANGE_TABLE_BYTES.min(byte_count / CHANGE_TABLE_DIVISOR);
+        let change_bytes = MAX_RECENT_CHANGES_BYTES.min(byte_count / RECENT_CHANGES_DIVISOR);
         Self {
             entries: Slab::new(),
             index: HashTable::new(),
             file_entry_counts: BTreeMap::new(),
             clock_key: 0,
             used_bytes: 0,
-            capacity_bytes: byte_count - table_bytes,
-            recent_changes: ChangeTable::new(feed_start, table_bytes),
+            capacity_bytes: byte_count - change_bytes,
+            recent_changes: RecentChanges::new(feed_start, change_bytes),
             feed_end: feed_start,
         }
     }
@@ -173,14 +175,11 @@ impl PageCache {
     /// Takes the next range of the feed.
     pub fn apply_changes(&mut self, changes: &PageChanges) {
         assert_eq!(changes.start, self.feed_end, "the feed must have no gap");
-        for pages in changes.pages.chunks(256) {
-            let hashes = Vec::from_iter(pages.iter().map(|(page_id, _)| PageHash::new(*page_id)));
-            self.recent_changes.prefetch_buckets(hashes.iter().copied());
-            for (&(page_id, position), hash) in pages.iter().zip(hashes) {
-                self.recent_changes.add_record(hash, position);
-                if let Some(key) = self.find_key(page_id, hash) {
-                    self.entries[key].apply_change(position);
-                }
+        for &(page_id, position) in &changes.pages {
+            let hash = PageHash::new(page_id);
+            self.recent_changes.add_record(hash, position);
+            if let Some(key) = self.find_key(page_id, hash) {
+                self.entries[key].apply_change(position);
             }
         }
         for &(truncation, position) in &changes.truncations {

@@ -6,6 +6,7 @@ mod cache;
 mod copies;
 mod hedging;
 mod latency;
+mod recent_changes;
 mod retry_policy;
 mod round;
 mod window;
