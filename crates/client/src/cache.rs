@@ -12,8 +12,9 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::feed::{FeedMember, FrameCursor};
 use crate::machines::{Lookup, PageCache};
-use crate::page_changes::decode_changes;
+use crate::page_changes::{build_request, decode_changes};
 use crate::{Client, ClientError, PageVersion, ReadOptions};
 
 /// How long a read of a cached page waits for the feed to reach its position.
@@ -74,7 +75,7 @@ impl Client {
     /// clones and siblings share that cache.
     ///
     /// The cache is exact at every position. A task on the current runtime keeps it so with
-    /// [`Self::subscribe_page_changes`], and empties it after a gap and in a new epoch.
+    /// the feed of [`Self::subscribe_page_changes`], and empties it after a gap and in a new epoch.
     #[must_use]
     pub fn with_cache_size(&self, byte_count: usize) -> Self {
         let client = Self { cache: None, ..self.clone() };
@@ -126,21 +127,38 @@ impl SharedCache {
         }
     }
 
+    /// Reads only the member's buffer. A cache that falls behind that lacks CPU time, so it starts
+    /// again at the newest frame, and asks no replica for the gap.
     async fn follow_changes(
         &self,
         client: &Client,
         byte_count: usize,
     ) -> Result<Infallible, ClientError> {
-        let start = client.get_saved_position().await?;
-        client.wait_for_epoch(Instant::now(), client.timeout).await?;
+        let member = FeedMember::spawn(client.clone(), build_request(Position(0)));
+        loop {
+            client.wait_for_epoch(Instant::now(), client.timeout).await?;
+            let (cursor, start) = member.wait_for_newest_frame().await;
+            self.apply_frames(client, byte_count, cursor, start).await?;
+            tracing::debug!("the page cache has a gap in its feed");
+            self.drop_pages();
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
+    /// Keeps a new cache current with the frames after `start`, until `cursor` meets a gap.
+    async fn apply_frames(
+        &self,
+        client: &Client,
+        byte_count: usize,
+        mut cursor: FrameCursor,
+        start: Position,
+    ) -> Result<(), ClientError> {
         let history_key = client.get_history_key();
-        let mut subscription = client.subscribe_page_changes(start).0;
         self.lock_state().pages = Some((history_key, PageCache::new(byte_count, start)));
         self.feed_end.send_replace(start);
-        loop {
-            let range = subscription.read_range().await?;
-            let changes = decode_changes(&range)?;
-            let has_history = [subscription.get_history_key(), client.get_history_key()]
+        while let Some(frame) = cursor.read_frame().await {
+            let (range, changes) = (&frame.range, decode_changes(&frame.range)?);
+            let has_history = [frame.lineage.get_history_key(), client.get_history_key()]
                 == [history_key, history_key];
             if !has_history || range.header.saved.bytes_since(changes.end) > MAX_FEED_LAG_BYTES {
                 let reason = "the feed is far behind the log, or follows another history";
@@ -154,6 +172,7 @@ impl SharedCache {
             drop(state);
             self.feed_end.send_replace(changes.end);
         }
+        Ok(())
     }
 }
 

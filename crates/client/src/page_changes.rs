@@ -9,14 +9,13 @@ use surgepage_protocol::records::RecordsFrame;
 use crate::{Client, ClientError, SavedRange, Subscription};
 
 /// A stream of the pages that the saved log changes, without a gap or a repetition.
-pub struct PageChangeSubscription(pub(crate) Subscription);
+pub struct PageChangeSubscription(Subscription);
 
 impl Client {
     /// Follows the changes after `start`. Clients forward them to each other, as
     /// [`Subscription::through_peers`] describes, so this must be called inside a runtime.
     pub fn subscribe_page_changes(&self, start: Position) -> PageChangeSubscription {
-        let request = Subscribe { start, page_ids_only: true, ..Subscribe::default() };
-        PageChangeSubscription(Subscription::new(self, request).through_peers())
+        PageChangeSubscription(Subscription::new(self, build_request(start)).through_peers())
     }
 }
 
@@ -30,6 +29,10 @@ impl PageChangeSubscription {
             }
         }
     }
+}
+
+pub(crate) fn build_request(start: Position) -> Subscribe {
+    Subscribe { start, page_ids_only: true, ..Subscribe::default() }
 }
 
 pub(crate) fn decode_changes(range: &SavedRange) -> Result<PageChanges, ClientError> {

@@ -13,7 +13,7 @@ use surgepage_protocol::frame::{FrameKind, HEADER_BYTES};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::records::{Change, RecordsFrame, RecordsHeader, decode_entry};
 use surgepage_protocol::shard::ShardSet;
-use surgepage_protocol::{DecodeError, Epoch, ServiceError};
+use surgepage_protocol::{DecodeError, ServiceError};
 use surgepage_transport::{Connection, TransportError};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -244,11 +244,6 @@ impl Subscription {
             }
             sleep(RETRY_DELAY).await;
         }
-    }
-
-    /// Returns the history key of the source of the last range.
-    pub(crate) fn get_history_key(&self) -> Epoch {
-        self.lineage.get_history_key()
     }
 
     fn get_buffered_bytes(&self) -> usize {

@@ -1,5 +1,5 @@
 //! Arranges the members of each feed in a binary tree. It is soft state of the leader: a wrong tree
-//! costs only time, because a member whose parent lags subscribes to a replica.
+//! costs only time, because a member whose parent is silent subscribes to a replica.
 //!
 //! See `journal/design/log/feeds.md`.
 
@@ -25,6 +25,9 @@ const RECOVERY_TIME: Duration = Duration::from_secs(1);
 const PENALTY_TIME: Duration = Duration::from_secs(10);
 const MAX_REPORT_COUNT: u32 = 3;
 
+/// How many of the latter use a replica. With more, the cause is not their own link.
+const MAX_ISOLATED_COUNT: usize = 2;
+
 #[derive(Default)]
 struct Member {
     address: Option<SocketAddr>,
@@ -43,6 +46,8 @@ struct FeedTree {
     /// The members that may have children, in the order of a heap. `leaves` continues that order.
     relays: Vec<u32>,
     leaves: Vec<u32>,
+    /// The leaves that use a replica, because they have reported every parent.
+    isolated_members: Vec<u32>,
 }
 
 /// The trees of all feeds.
@@ -72,29 +77,56 @@ impl FeedTrees {
 
 impl FeedTree {
     fn join_tree(&mut self, now: Duration, request: &JoinFeed) -> Option<FeedParent> {
-        if let Some(id) = request.failed_parent
+        let member = self.members.entry(request.member).or_default();
+        (member.address, member.join_time) = (request.address, now);
+        if member.report_time.is_none_or(|time| now >= time + PENALTY_TIME) {
+            member.report_count = 0;
+        }
+        let reported_id = request.failed_parent.filter(|_| member.report_count < MAX_REPORT_COUNT);
+        if request.failed_parent.is_some() {
+            member.report_time = Some(now);
+            member.report_count = MAX_REPORT_COUNT.min(member.report_count + 1);
+        }
+        // Its own link or firewall is the likelier cause.
+        let is_suspect = member.report_count == MAX_REPORT_COUNT;
+        remove_id(&mut self.isolated_members, request.member);
+        let is_isolated = is_suspect && self.isolated_members.len() < MAX_ISOLATED_COUNT;
+        self.isolated_members.extend(is_isolated.then_some(request.member));
+        if let Some(id) = reported_id
             && let Some(parent) = self.members.get_mut(&id)
             && parent.report_time.is_none_or(|time| now >= time + RECOVERY_TIME)
         {
             parent.penalty_end = now + PENALTY_TIME;
             self.set_role(id, false);
         }
-        let member = self.members.entry(request.member).or_default();
-        (member.address, member.join_time) = (request.address, now);
-        if member.report_time.is_none_or(|time| now >= time + PENALTY_TIME) {
-            member.report_count = 0;
-        }
-        if request.failed_parent.is_some() {
-            (member.report_time, member.report_count) = (Some(now), member.report_count + 1);
-        }
-        // Its own link or firewall is the likelier cause.
-        let is_isolated = member.report_count >= MAX_REPORT_COUNT;
-        let is_relay = member.address.is_some() && now >= member.penalty_end && !is_isolated;
-        let index = self.set_role(request.member, is_relay);
-        let parent_index = (index / FANOUT).checked_sub(1).filter(|_| !is_isolated)?;
+        // After many reports, the relays are too few for the leaves.
+        let parent_index = loop {
+            let member = &self.members[&request.member];
+            let is_relay = member.address.is_some() && now >= member.penalty_end && !is_isolated;
+            let index = self.set_role(request.member, is_relay);
+            let parent_index = (index / FANOUT).checked_sub(1).filter(|_| !is_isolated)?;
+            if parent_index < self.relays.len() || !self.end_earliest_penalty(now) {
+                break parent_index;
+            }
+        };
         let id = *self.relays.get(parent_index)?;
         let depth = (parent_index + FANOUT).ilog(FANOUT) - 1;
         Some(FeedParent { member: id, address: self.members[&id].address?, depth })
+    }
+
+    /// Ends the earliest penalty, unless it is the only one. Returns whether that has added a relay.
+    fn end_earliest_penalty(&mut self, now: Duration) -> bool {
+        let mut candidates = Vec::from_iter(self.members.iter_mut().filter(|(id, member)| {
+            member.penalty_end > now
+                && member.address.is_some()
+                && !self.isolated_members.contains(id)
+        }));
+        candidates.sort_by_key(|(_, member)| member.penalty_end);
+        let [(id, member), _, ..] = &mut candidates[..] else { return false };
+        member.penalty_end = now;
+        let id = **id;
+        self.set_role(id, true);
+        true
     }
 
     /// Returns the member's index in the heap. The last member of a list takes a vacated index, so
@@ -117,6 +149,7 @@ impl FeedTree {
         for (id, _) in self.members.extract_if(.., is_silent) {
             remove_id(&mut self.relays, id);
             remove_id(&mut self.leaves, id);
+            remove_id(&mut self.isolated_members, id);
         }
     }
 }
@@ -219,6 +252,22 @@ mod tests {
         let parents = leader.run_rounds(&members, PENALTY_TIME / 2);
         assert_eq!((parents[&20], count_children(&parents, Some(20))), (None, 0));
         check_tree(&leader.run_rounds(&members, PENALTY_TIME), 4);
+    }
+
+    #[test]
+    fn replicas_serve_at_most_four_members_although_all_report_their_parents() {
+        let (mut leader, members) = (Leader::default(), Vec::from_iter(0..48));
+        let mut parents = leader.run_rounds(&members, JOIN_INTERVAL);
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..1000 {
+            for &id in &members {
+                let failed_parent = parents[&id].filter(|_| random.u8(..50) == 0);
+                leader.join_feed(id, failed_parent.map(|parent| parent.member));
+            }
+            parents = leader.run_rounds(&members, JOIN_INTERVAL);
+            let count = count_children(&parents, None);
+            assert!(count <= FANOUT + MAX_ISOLATED_COUNT, "{count} members at {:?}", leader.now);
+        }
     }
 
     #[test]

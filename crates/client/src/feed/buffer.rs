@@ -109,6 +109,18 @@ impl FrameCursor {
         Some((cursor, frames.back()?.lineage.clone()))
     }
 
+    /// Waits until `buffer` has a frame, and returns a cursor at the newest one, and its start.
+    pub(super) async fn open_at_newest(buffer: &watch::Receiver<FrameBuffer>) -> (Self, Position) {
+        let mut buffer = buffer.clone();
+        let newest_frame =
+            buffer.wait_for(|buffer| !buffer.frames.is_empty()).await.ok().and_then(|buffer| {
+                Some((buffer.get_end_sequence() - 1, buffer.frames.back()?.range.header.start))
+            });
+        // The member's task ends only with its runtime.
+        let Some((sequence, start)) = newest_frame else { return std::future::pending().await };
+        (Self { buffer, sequence }, start)
+    }
+
     /// Waits for the next frame. Returns `None` if it has left the buffer. It is cancel-safe.
     pub async fn read_frame(&mut self) -> Option<Arc<BufferedFrame>> {
         let sequence = self.sequence;

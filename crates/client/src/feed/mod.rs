@@ -27,10 +27,17 @@ pub(crate) use self::buffer::{BufferedFrame, FrameCursor};
 pub(crate) use self::compression::decompress_body;
 use crate::{Client, ClientError, Subscription};
 
-/// A member leaves a root that lacks the position of this many assignments ago. Each level below
+/// A member reports a root that lacks the position of this many assignments ago. Each level below
 /// waits for one more, up to the maximum, so that the children of a failed member act first.
 const MIN_LAG_ASSIGNMENTS: usize = 3;
 const MAX_LAG_ASSIGNMENTS: usize = 7;
+
+/// Each recent report doubles that number up to this many times. When several parents in turn lag, the
+/// likelier cause is a shortage of CPU time, which changes of the tree make worse.
+const MAX_LAG_BACKOFF_EXPONENT: u32 = 2;
+
+/// A report is recent until this many assignments have passed without one.
+const REPORT_MEMORY_ASSIGNMENTS: usize = 100;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -70,6 +77,11 @@ impl FeedMember {
     pub fn open_cursor(&self, start: Position) -> Option<(FrameCursor, Arc<Lineage>)> {
         FrameCursor::open(&self.buffer, start)
     }
+
+    /// See [`FrameCursor::open_at_newest`].
+    pub async fn wait_for_newest_frame(&self) -> (FrameCursor, Position) {
+        FrameCursor::open_at_newest(&self.buffer).await
+    }
 }
 
 async fn follow_feed(
@@ -102,6 +114,7 @@ async fn follow_feed(
         parent_attempt: JoinSet::new(),
         attempted_parent: None,
         saved_positions: VecDeque::new(),
+        reports: RecentReports::default(),
     };
     member.start_join_call(Duration::ZERO);
     loop {
@@ -143,9 +156,39 @@ struct MemberState {
     /// The subscription to `attempted_parent`. Meanwhile, `source` continues.
     parent_attempt: JoinSet<AttemptResult>,
     attempted_parent: Option<FeedParent>,
-    /// Those of the assignments since `parent` was adopted, newest first. Unlike a clock, they do
-    /// not advance while this process is paused.
+    /// Those of the assignments since `parent` was adopted or reported, newest first. Unlike a
+    /// clock, they do not advance while this process is paused.
     saved_positions: VecDeque<Position>,
+    reports: RecentReports,
+}
+
+#[derive(Default)]
+struct RecentReports {
+    report_count: u32,
+    last_parent: Option<u32>,
+    /// The assignments since the last report.
+    assignment_count: usize,
+}
+
+impl RecentReports {
+    fn add_assignment(&mut self) {
+        self.assignment_count += 1;
+        if self.assignment_count > REPORT_MEMORY_ASSIGNMENTS {
+            *self = Self::default();
+        }
+    }
+
+    /// Returns the age in assignments of the position that a parent at `depth` must have sent.
+    fn get_max_lag(&self, depth: u32) -> usize {
+        (MIN_LAG_ASSIGNMENTS + depth as usize).min(MAX_LAG_ASSIGNMENTS)
+            << self.report_count.min(MAX_LAG_BACKOFF_EXPONENT)
+    }
+
+    /// Returns whether to wait before connecting to `member`, which the leader may assign again.
+    fn should_delay_attempt(&self, member: u32) -> bool {
+        self.last_parent == Some(member)
+            && self.assignment_count < 2_usize.saturating_pow(self.report_count)
+    }
 }
 
 impl MemberState {
@@ -164,15 +207,18 @@ impl MemberState {
             Err(error) if error.is_retryable() => return self.start_join_call(JOIN_INTERVAL),
             Err(_) => return self.start_join_call(REFUSAL_DELAY),
         };
-        self.saved_positions.truncate(MAX_LAG_ASSIGNMENTS);
+        self.reports.add_assignment();
+        self.saved_positions.truncate(MAX_LAG_ASSIGNMENTS << MAX_LAG_BACKOFF_EXPONENT);
         self.saved_positions.push_front(saved);
         if let Some(FeedParent { member, address, depth }) = self.parent {
-            let index = (MIN_LAG_ASSIGNMENTS + depth as usize).min(MAX_LAG_ASSIGNMENTS);
+            let index = self.reports.get_max_lag(depth);
             let due_position = self.saved_positions.get(index).copied().unwrap_or_default();
             if !self.source.has_parent() || self.source.get_request().start < due_position {
                 tracing::info!(%address, "the subscriber that forwards the log has failed or lags");
-                self.join_request.failed_parent = Some(member);
-                self.leave_parent();
+                self.report_parent(member);
+                // A parent that only lags stays the source until its successor has answered.
+                self.parent.take_if(|_| !self.source.has_parent());
+                self.saved_positions.clear();
             }
         }
         if self.join_request.failed_parent.is_some() {
@@ -185,10 +231,18 @@ impl MemberState {
         match parent {
             _ if get_id(parent) == get_id(self.parent) => self.parent = parent,
             None => self.leave_parent(),
+            Some(parent) if self.reports.should_delay_attempt(parent.member) => {}
             Some(parent) if self.attempted_parent.is_none() => self.start_attempt(parent),
             Some(_) => {}
         }
         self.start_join_call(JOIN_INTERVAL);
+    }
+
+    fn report_parent(&mut self, member: u32) {
+        self.join_request.failed_parent = Some(member);
+        let report_count = self.reports.report_count.saturating_add(1);
+        self.reports =
+            RecentReports { report_count, last_parent: Some(member), assignment_count: 0 };
     }
 
     fn leave_parent(&mut self) {
@@ -228,7 +282,7 @@ impl MemberState {
             Err(error) => {
                 let address = parent.address;
                 tracing::info!(%address, %error, "cannot get the log from another subscriber");
-                self.join_request.failed_parent = Some(parent.member);
+                self.report_parent(parent.member);
             }
         }
     }
