@@ -9,10 +9,10 @@
 //! None does I/O or reads a clock: `now` is a monotonic time since any fixed origin.
 
 pub mod burst;
-pub mod cpu_usage;
 mod filter;
 pub mod pushback;
 pub mod replay;
 mod token_bucket;
 pub mod transfer;
 mod usage_limit;
+pub mod utilization;

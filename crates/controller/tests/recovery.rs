@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use surgepage_controller::cpu_usage::CpuUsageMonitor;
 use surgepage_controller::pushback::{Admission, WriteLimiter};
+use surgepage_controller::replay::{STEADY_LAG_FRACTION, WorkerSample};
+use surgepage_controller::utilization::UtilizationMonitor;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{
     DiskCondition, ReportProgress, Resource, ResourceLimit,
@@ -62,8 +63,8 @@ struct CopyModel {
     replayed: Position,
     applied: Position,
     is_serving: bool,
-    busy_time: Duration,
-    cpu: CpuUsageMonitor,
+    sample: WorkerSample,
+    utilization: UtilizationMonitor,
 }
 
 fn run_scenario(scenario: Scenario) -> Outcome {
@@ -106,8 +107,8 @@ fn run_scenario(scenario: Scenario) -> Outcome {
             }
             let busy_micros =
                 if has_chains { 1000 * STEP_MILLIS } else { 1000 * byte_count / capacity };
-            copy.busy_time += Duration::from_micros(busy_micros);
-            copy.cpu.add_sample(now, copy.busy_time);
+            copy.sample.busy_time += Duration::from_micros(busy_micros);
+            copy.utilization.add_sample(now, &copy.sample, STEADY_LAG_FRACTION, false);
             let limit = ResourceLimit {
                 resource: Resource::ApplyLag,
                 position_limit: copy.applied + bound,
@@ -127,7 +128,7 @@ fn run_scenario(scenario: Scenario) -> Outcome {
                     saved,
                     limits: [limit].into_iter().chain(has_chains.then_some(chain_limit)).collect(),
                     scarce_resource: scenario.scarce_resource.filter(|_| has_failed),
-                    cpu: Some(copy.cpu.build_condition().into()),
+                    cpu: Some(copy.utilization.build_condition().into()),
                     disk: Some(DiskCondition::default()),
                     ..ReportProgress::default()
                 };

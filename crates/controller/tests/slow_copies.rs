@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use surgepage_controller::cpu_usage::CpuUsageMonitor;
 use surgepage_controller::pushback::{DiskFault, WriteLimiter};
+use surgepage_controller::replay::WorkerSample;
+use surgepage_controller::utilization::UtilizationMonitor;
 use surgepage_format::Position;
 use surgepage_protocol::control::progress::{
     DiskCondition, ReportProgress, Resource, ResourceLimit,
@@ -21,12 +22,16 @@ const FAULT_SECONDS: Range<u64> = 10..30;
 struct Disk {
     /// The log bytes that it applies in a millisecond.
     capacity: u64,
+    /// The rate at which its core, and its background requests, would take all of the time. `None` is `capacity`.
+    full_rates: [Option<u64>; 2],
     latency_micros: u64,
     usage: f64,
 }
 
-const HEALTHY: Disk = Disk { capacity: 3000, latency_micros: 300, usage: 0.5 };
-const SLOW: Disk = Disk { capacity: 20, latency_micros: 50_000, ..HEALTHY };
+const HEALTHY: Disk =
+    Disk { capacity: 3000, full_rates: [None, Some(9000)], latency_micros: 300, usage: 0.5 };
+const DISK_BOUND: Disk = Disk { full_rates: [Some(3000), None], ..HEALTHY };
+const SLOW: Disk = Disk { capacity: 20, latency_micros: 50_000, ..DISK_BOUND };
 const SLOW_CPU: Disk = Disk { capacity: SLOW.capacity, ..HEALTHY };
 const FULL: Disk = Disk { capacity: 0, usage: 1.0, ..HEALTHY };
 
@@ -66,18 +71,20 @@ fn run_simulation(get_disks: impl Fn(u64, u64) -> [Disk; 3]) -> Outcome {
     let (mut saved, mut applied, mut write_rate) = (Position(0), [Position(0); 3], 0.0);
     let mut limiter = WriteLimiter::<()>::new(Duration::ZERO, saved..saved, BOUND, &map);
     let mut outcome = Outcome::default();
-    let mut cpus: [(CpuUsageMonitor, Duration); 3] = Default::default();
+    let mut monitors: [(UtilizationMonitor, WorkerSample); 3] = Default::default();
     for millis in 0..60_000 {
         let now = Duration::from_millis(millis);
         for (server, disk) in get_disks(now.as_secs(), write_rate as u64).into_iter().enumerate() {
             let byte_count = saved.bytes_since(applied[server]).min(disk.capacity);
             applied[server] = applied[server] + byte_count;
-            // The CPU is what limits the capacity, unless the disk is slow or full.
-            let is_disk_bound = disk.latency_micros >= 10_000 || disk.capacity == 0;
-            let cpu_capacity = if is_disk_bound { HEALTHY.capacity } else { disk.capacity };
-            let (monitor, busy_time) = &mut cpus[server];
-            *busy_time += Duration::from_micros(1000 * byte_count / cpu_capacity);
-            monitor.add_sample(now, *busy_time);
+            let [core_time, disk_time] = disk.full_rates.map(|rate| {
+                Duration::from_micros(1000 * byte_count / rate.unwrap_or(disk.capacity).max(1))
+            });
+            let (monitor, sample) = &mut monitors[server];
+            sample.busy_time += core_time;
+            sample.disk_busy_time += disk_time;
+            // The model has no optional replay.
+            monitor.add_sample(now, sample, 1.0, false);
             if millis % 20 == 0 {
                 let report = create_report(server, disk, applied[server], saved);
                 let cpu = Some(monitor.build_condition().into());
@@ -115,7 +122,17 @@ fn copy_with_a_slow_or_full_disk_delays_no_append_and_rejoins() {
 #[test]
 fn copy_with_a_slow_cpu_delays_no_append() {
     let outcome = run_fault([SLOW_CPU, HEALTHY, HEALTHY]);
-    assert_eq!(outcome.named_fault, Some((create_worker_id(0), DiskFault::SlowCpu)));
+    assert_eq!(outcome.named_fault, Some((create_worker_id(0), DiskFault::Saturated)));
+    assert_eq!((outcome.refused_millis, &outcome.excluded_millis[1..]), (0, &[0, 0][..]));
+}
+
+#[test]
+fn copy_that_sleeps_while_it_falls_behind_delays_no_append_beside_busy_copies() {
+    // Its core is a sixth busy and its disk answers in 2 ms, as with late wake-ups.
+    let starved = Disk { capacity: 500, latency_micros: 2000, ..DISK_BOUND };
+    let busy = Disk { capacity: 1400, ..HEALTHY };
+    let outcome = run_fault([starved, busy, busy]);
+    assert_eq!(outcome.named_fault, Some((create_worker_id(0), DiskFault::Saturated)));
     assert_eq!((outcome.refused_millis, &outcome.excluded_millis[1..]), (0, &[0, 0][..]));
 }
 
@@ -140,7 +157,7 @@ fn general_overload_slows_writers_and_excludes_no_copy() {
             [0, 1, 2].map(|server| Disk {
                 capacity: [500, 600, 750][server],
                 latency_micros: latencies[server],
-                ..HEALTHY
+                ..if latencies[1] > 10_000 { DISK_BOUND } else { HEALTHY }
             })
         });
         assert!(

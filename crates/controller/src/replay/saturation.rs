@@ -8,10 +8,11 @@ use std::ops::Range;
 
 use surgepage_protocol::control::progress::ResourceLimit;
 
+use super::UPDATE_INTERVAL;
 use super::sample::{SampleDelta, WorkerSample};
-use super::{STEADY_LAG_FRACTION, UPDATE_INTERVAL};
 use crate::filter::{SmoothedRatio, normalize_to_range};
 use crate::usage_limit::WriteDebt;
+use crate::utilization::compute_optional_fraction;
 
 const RATE_FILTER_SECONDS: f64 = 0.5;
 const CONGESTION_FILTER_SECONDS: f64 = 0.1;
@@ -55,8 +56,7 @@ impl SaturationGuard {
     /// Takes the next sample. `lag_fraction` is the lag of replay, as a fraction of the bound.
     pub fn add_sample(&mut self, delta: &SampleDelta, sample: &WorkerSample, lag_fraction: f64) {
         // Replay for headroom fills every core, which would hide the one that is short of time.
-        // Under skewed writes, replay falls with about the cube root of the lag.
-        let optional_fraction = 1.0 - (lag_fraction / STEADY_LAG_FRACTION).min(1.0).cbrt();
+        let optional_fraction = compute_optional_fraction(lag_fraction);
         let required_seconds = delta.busy_seconds - optional_fraction * delta.oldest_replay_seconds;
         let age = delta.seconds / SATURATION_FILTER_SECONDS;
         self.required_fraction.add_sample(required_seconds, delta.seconds, age);

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use super::{BURST_LAG_FRACTION, MAX_LAG_FRACTION};
+use super::MAX_LAG_FRACTION;
 use crate::filter::SmoothedRatio;
 
 const FILTER_SECONDS: f64 = 1.0;
 
-/// New shards may fill the core, or the disk, up to this fraction.
+/// New shards may fill the core up to this fraction, and the disk further while replay keeps its pace.
 const MAX_USAGE: f64 = 0.8;
 
 /// A log that takes less of the core defers nothing, whatever reads take. A new copy adds no reads.
 const MIN_LOG_SHARE: f64 = 0.15;
+
+/// Replay that is behind for more of the time has no capacity to spare.
+const MAX_BEHIND_FRACTION: f64 = 0.2;
 
 /// The whole cost of the log over its measured part, which lacks socket and file calls.
 const LOG_COST_FACTOR: f64 = 1.5;
@@ -41,6 +44,7 @@ pub struct ShardAdmission {
     core_usage: SmoothedRatio,
     log_share: SmoothedRatio,
     disk_usage: SmoothedRatio,
+    behind_fraction: SmoothedRatio,
     lag_fraction: f64,
     /// The elapsed time at which the worker last lacked no shard.
     complete_time: Duration,
@@ -50,8 +54,9 @@ pub struct ShardAdmission {
 }
 
 impl ShardAdmission {
-    /// Takes the current `totals`, and the apply lag as a fraction of its bound.
-    pub fn add_sample(&mut self, totals: WorkTotals, lag_fraction: f64) {
+    /// Takes the current `totals`, the apply lag as a fraction of its bound, and whether replay misses
+    /// its pace.
+    pub fn add_sample(&mut self, totals: WorkTotals, lag_fraction: f64, is_replay_behind: bool) {
         let previous = std::mem::replace(&mut self.totals, totals);
         let subtract_times = |select: fn(&WorkTotals) -> Duration| {
             select(&totals).saturating_sub(select(&previous)).as_secs_f64()
@@ -63,6 +68,7 @@ impl ShardAdmission {
         self.core_usage.add_sample(core_seconds, seconds, age);
         self.log_share.add_sample(subtract_times(|totals| totals.log_time), seconds, age);
         self.disk_usage.add_sample(subtract_times(|totals| totals.disk_busy_time), seconds, age);
+        self.behind_fraction.add_sample(f64::from(is_replay_behind) * seconds, seconds, age);
         self.lag_fraction = lag_fraction;
     }
 
@@ -86,7 +92,11 @@ impl ShardAdmission {
         let [core_usage, log_share, disk_usage] =
             [self.core_usage, self.log_share, self.disk_usage]
                 .map(|usage| usage.get_ratio().unwrap_or(0.0));
-        if disk_usage > MAX_USAGE && self.lag_fraction > BURST_LAG_FRACTION {
+        let is_behind = self.behind_fraction.get_ratio() > Some(MAX_BEHIND_FRACTION)
+            || self.lag_fraction > MAX_LAG_FRACTION;
+        // A device that always has a request may still take more in parallel, and the last batch's
+        // own writes count too.
+        if disk_usage > MAX_USAGE && is_behind {
             return Err("disk");
         }
         if log_share < MIN_LOG_SHARE {
@@ -94,7 +104,7 @@ impl ShardAdmission {
         }
         let share_per_shard = LOG_COST_FACTOR * log_share / f64::from(shard_count);
         let count = ((MAX_USAGE - core_usage) / share_per_shard) as usize;
-        if count == 0 || self.lag_fraction > MAX_LAG_FRACTION { Err("CPU") } else { Ok(count) }
+        if count == 0 || is_behind { Err("CPU") } else { Ok(count) }
     }
 }
 
@@ -102,7 +112,8 @@ impl ShardAdmission {
 mod tests {
     use super::*;
 
-    /// Runs for ten seconds with these shares of the core for reads, the log and copying.
+    /// Runs for ten seconds with these shares of the core for reads, the log and copying. Replay is
+    /// behind at a `lag` above 0.89.
     fn add_load(admission: &mut ShardAdmission, shares: [f64; 3], disk_usage: f64, lag: f64) {
         let (step, mut totals) = (Duration::from_millis(10), admission.totals);
         for _ in 0..1000 {
@@ -111,7 +122,7 @@ mod tests {
             totals.log_time += step.mul_f64(shares[1]);
             totals.transfer_time += step.mul_f64(shares[2]);
             totals.disk_busy_time += step.mul_f64(disk_usage);
-            admission.add_sample(totals, lag);
+            admission.add_sample(totals, lag, lag > 0.89);
         }
     }
 
@@ -156,7 +167,8 @@ mod tests {
             ([0.2, 0.3, 0.5], 0.1, 0.85, None),
             ([0.1, 0.1, 0.1], 1.0, 0.1, None),
             ([0.0, 0.0, 0.0], 0.0, 1.0, None),
-            ([0.1, 0.1, 0.0], 0.9, 0.85, Some("disk")),
+            ([0.1, 0.1, 0.0], 0.9, 0.88, None),
+            ([0.1, 0.1, 0.0], 0.9, 0.9, Some("disk")),
             ([0.1, 0.4, 0.0], 0.1, 0.9, Some("CPU")),
         ] {
             let mut admission = ShardAdmission::default();

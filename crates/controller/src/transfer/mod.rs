@@ -9,8 +9,5 @@ mod pacer;
 pub use self::admission::{ShardAdmission, WorkTotals};
 pub use self::pacer::{EndLoad, TransferPacer};
 
-/// A worker with more apply lag, as a fraction of the bound, is in a burst.
-const BURST_LAG_FRACTION: f64 = 0.5;
-
-/// Replay that keeps its pace stays below this lag. Writers are slowed from 0.9.
-const MAX_LAG_FRACTION: f64 = 0.875;
+/// Replay that keeps its pace stays below this fraction of the bound, since pages fall due at 0.9.
+const MAX_LAG_FRACTION: f64 = 0.91;

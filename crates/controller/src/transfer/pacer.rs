@@ -10,7 +10,11 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::control::statistics::LatencyHistogram;
 
-use super::{BURST_LAG_FRACTION, MAX_LAG_FRACTION};
+use super::MAX_LAG_FRACTION;
+use crate::utilization::is_replay_behind;
+
+/// A worker with more apply lag, as a fraction of the bound, is in a burst.
+const BURST_LAG_FRACTION: f64 = 0.5;
 
 /// The lowest bytes per second in a burst. They take under 1% of a core, and still end a move that
 /// relieves an overloaded worker.
@@ -25,9 +29,14 @@ const MIN_RATE: f64 = 16e6;
 const MAX_SERVING_RATE: f64 = 100e6;
 const MAX_RATE: f64 = 2e9;
 
-/// The rate falls while this quantile of read latency is above [`TARGET_LATENCY`].
-const TARGET_QUANTILE: f64 = 0.99;
+/// The rate falls while the fraction of reads above [`TARGET_LATENCY`] exceeds this, plus a multiple
+/// of that before the copy. A slower copy would not help reads that are late for another reason.
+const MAX_LATE_FRACTION: f64 = 0.01;
+const EARLIER_LATE_FACTOR: f64 = 2.0;
 const TARGET_LATENCY: Duration = Duration::from_millis(2);
+
+/// A worker's sample belongs to an earlier copy after this time.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// It also falls while a core that clients need is busier than this.
 const MAX_BUSY_FRACTION: f64 = 0.85;
@@ -46,6 +55,8 @@ pub struct EndLoad {
     pub saved: Position,
     /// Its apply lag, as a fraction of the bound.
     pub lag_fraction: f64,
+    /// The share of its core that oldest-first replay may use.
+    pub replay_cpu_share: f64,
     /// See [`super::ShardAdmission::is_load_urgent`]. Only that of the loading worker counts.
     pub is_load_urgent: bool,
 }
@@ -58,6 +69,7 @@ impl From<&WorkerStatus> for EndLoad {
             busy_seconds: status.busy_seconds,
             saved: status.replay.saved,
             lag_fraction: lag_bytes as f64 / status.replay.max_apply_lag_bytes.max(1) as f64,
+            replay_cpu_share: status.replay_budget,
             is_load_urgent: false,
         }
     }
@@ -72,12 +84,25 @@ enum LoadLevel {
     Saturated,
 }
 
+struct EndSample {
+    time: Instant,
+    load: EndLoad,
+    /// The fraction of the worker's reads that were late before the copy.
+    earlier_late_fraction: f64,
+}
+
+/// Returns the fraction of reads above [`TARGET_LATENCY`], or `None` without reads.
+fn compute_late_fraction(latency: &LatencyHistogram) -> Option<f64> {
+    let read_count: u64 = latency.counts.iter().sum();
+    (read_count > 0).then(|| latency.count_above(TARGET_LATENCY) / read_count as f64)
+}
+
 /// The rate of one worker's copying.
 pub struct TransferPacer {
     bytes_per_second: f64,
     next_request_time: Instant,
     /// Each worker's previous sample.
-    samples: BTreeMap<WorkerId, (Instant, EndLoad)>,
+    samples: BTreeMap<WorkerId, EndSample>,
 }
 
 impl TransferPacer {
@@ -126,26 +151,36 @@ impl TransferPacer {
         is_urgent: bool,
         now: Instant,
     ) -> (LoadLevel, bool) {
-        let Some((time, previous)) = self.samples.insert(id, (now, load)) else {
+        let sample = self.samples.remove(&id).filter(|sample| now < sample.time + SAMPLE_LIFETIME);
+        let earlier_late_fraction = match &sample {
+            Some(sample) => sample.earlier_late_fraction,
+            None => compute_late_fraction(&load.latency).unwrap_or(0.0),
+        };
+        self.samples.insert(id, EndSample { time: now, load, earlier_late_fraction });
+        let Some(EndSample { time, load: previous, .. }) = sample else {
             return (LoadLevel::Moderate, false);
         };
         let mut recent = LatencyHistogram::default();
         recent.add_difference(&load.latency, &previous.latency);
-        let latency = recent.estimate_quantile(TARGET_QUANTILE);
+        let late_fraction = compute_late_fraction(&recent);
+        let are_reads_late =
+            late_fraction > Some(MAX_LATE_FRACTION + EARLIER_LATE_FACTOR * earlier_late_fraction);
+        let is_behind = is_replay_behind(load.replay_cpu_share, load.lag_fraction)
+            || load.lag_fraction > MAX_LAG_FRACTION;
         let is_busy = load.busy_seconds - previous.busy_seconds
             > MAX_BUSY_FRACTION * (now - time).as_secs_f64();
         let is_in_burst = load.saved > previous.saved && load.lag_fraction > BURST_LAG_FRACTION;
-        let level = match latency {
+        let level = match late_fraction {
             // It takes capacity from writers, but not from reads.
-            _ if is_urgent && latency > Some(TARGET_LATENCY) => LoadLevel::High,
+            _ if is_urgent && are_reads_late => LoadLevel::High,
             _ if is_urgent => LoadLevel::Moderate,
-            _ if is_in_burst && load.lag_fraction > MAX_LAG_FRACTION => LoadLevel::Saturated,
+            _ if is_in_burst && is_behind => LoadLevel::Saturated,
             Some(_) if is_busy && is_in_burst => LoadLevel::Saturated,
-            Some(latency) if is_busy || latency > TARGET_LATENCY => LoadLevel::High,
+            Some(_) if is_busy || are_reads_late => LoadLevel::High,
             None if !is_in_burst => LoadLevel::Idle,
             _ => LoadLevel::Moderate,
         };
-        (level, latency.is_some())
+        (level, late_fraction.is_some())
     }
 }
 
@@ -166,9 +201,20 @@ mod tests {
     }
 
     fn simulate_copy(conditions: [Conditions; 2], is_load_urgent: bool) -> f64 {
+        simulate_from(EndLoad { is_load_urgent, ..create_load(0) }, conditions)
+    }
+
+    /// Returns the load after a million reads, of which `late_count` were late.
+    fn create_load(late_count: u64) -> EndLoad {
+        let mut load = EndLoad::default();
+        load.latency.record_latency(Duration::from_micros(300), 1_000_000 - late_count);
+        load.latency.record_latency(Duration::from_millis(3), late_count);
+        load
+    }
+
+    fn simulate_from(load: EndLoad, conditions: [Conditions; 2]) -> f64 {
         let mut now = Instant::now();
         let mut pacer = TransferPacer::new(now);
-        let load = EndLoad { is_load_urgent, ..EndLoad::default() };
         let mut ends = [0, 1].map(|index| (WorkerId { index, ..WorkerId::default() }, load));
         for _ in 0..100 {
             now += Duration::from_secs(1);
@@ -196,8 +242,23 @@ mod tests {
         let rate = compute_final_rate([NEW_WORKER, (Some(300), 0.75, 0.85)]);
         assert!((50e6..=125e6).contains(&rate), "{rate}");
         assert_eq!(compute_final_rate([NEW_WORKER, (Some(300), 0.95, 0.85)]), MIN_BURST_RATE);
-        assert_eq!(compute_final_rate([NEW_WORKER, (None, 0.2, 0.89)]), MIN_BURST_RATE);
+        assert_eq!(compute_final_rate([NEW_WORKER, (None, 0.2, 0.92)]), MIN_BURST_RATE);
         assert_eq!(compute_final_rate([NEW_WORKER, (Some(300), 0.95, 0.1)]), MIN_RATE);
+    }
+
+    #[test]
+    fn copy_yields_at_the_steady_lag_only_if_replay_misses_its_pace() {
+        let conditions = [(Some(300), 0.25, 0.89); 2];
+        assert_eq!(compute_final_rate(conditions), MAX_SERVING_RATE);
+        let load = EndLoad { replay_cpu_share: 1.0, ..create_load(0) };
+        assert_eq!(simulate_from(load, conditions), MIN_BURST_RATE);
+    }
+
+    #[test]
+    fn copy_does_not_yield_to_reads_that_were_late_before_it() {
+        let conditions = [LIGHT_LOAD, (Some(3000), 0.3, 0.1)];
+        assert_eq!(simulate_from(create_load(600_000), conditions), MAX_SERVING_RATE);
+        assert_eq!(simulate_from(create_load(300_000), conditions), MIN_RATE);
     }
 
     #[test]

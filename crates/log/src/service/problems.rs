@@ -25,7 +25,7 @@ fn describe_exclusion((worker, fault): (WorkerId, DiskFault)) -> Problem {
     let (kind, condition) = match fault {
         DiskFault::Slow => ("slow_copy", "disk was much slower than those of the other copies"),
         DiskFault::Full => ("full_copy", "disk was full"),
-        DiskFault::SlowCpu => ("slow_copy", "CPU was much slower than those of the other copies"),
+        DiskFault::Saturated => ("slow_copy", "CPU or disk was slower than the other copies'"),
     };
     let cause = format!(
         "{worker} left the in-sync set because its {condition}; it rejoins once it has \

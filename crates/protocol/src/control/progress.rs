@@ -106,10 +106,11 @@ pub struct FullWorker {
     pub resource: Resource,
 }
 
-/// The measurements by which the leader compares the CPUs of a shard's copies.
+/// The measurements by which the leader compares the utilization of a shard's copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CpuCondition {
-    /// The lowest fraction of time with work, among the latest three windows of at least 300 ms.
+    /// The lowest fraction of time with work for the core or the disk, among the latest three windows
+    /// of at least 300 ms.
     pub min_busy_fraction: f64,
     /// The highest one.
     pub max_busy_fraction: f64,

@@ -86,7 +86,7 @@ impl<H: Host> Worker<H> {
                 .flatten()
                 .map(Box::new),
             superseded_address: None,
-            cpu: Some(self.capacity.cpu_usage.build_condition().into()),
+            cpu: Some(self.capacity.utilization.build_condition().into()),
             round_trip_micros: Some(self.reporter.mean_round_trip.as_micros() as u32),
             disk: Some(self.io.measure_condition(self.replay.get_sample().disk_usage)),
         }

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use surgepage_controller::cpu_usage::CpuUsageMonitor;
 use surgepage_controller::transfer::{EndLoad, ShardAdmission, WorkTotals};
+use surgepage_controller::utilization::{UtilizationMonitor, is_replay_behind};
 
 use super::Worker;
 use crate::host::Host;
@@ -18,7 +18,7 @@ const MAX_BACKGROUND_BACKLOG: usize = 40;
 
 pub(super) struct CapacityMonitor {
     admission: ShardAdmission,
-    pub cpu_usage: CpuUsageMonitor,
+    pub utilization: UtilizationMonitor,
     start: Instant,
     /// The time spent on replay and maintenance.
     pub background_time: Duration,
@@ -28,9 +28,9 @@ pub(super) struct CapacityMonitor {
 
 impl CapacityMonitor {
     pub fn new(now: Instant) -> Self {
-        let (admission, cpu_usage, background_time, transfer_time, lag_fraction) =
+        let (admission, utilization, background_time, transfer_time, lag_fraction) =
             Default::default();
-        Self { admission, cpu_usage, start: now, background_time, transfer_time, lag_fraction }
+        Self { admission, utilization, start: now, background_time, transfer_time, lag_fraction }
     }
 }
 
@@ -52,6 +52,7 @@ impl<H: Host> Worker<H> {
             busy_seconds: self.replay.get_busy_time().as_secs_f64(),
             saved,
             lag_fraction: self.capacity.lag_fraction,
+            replay_cpu_share: self.replay.get_plan().cpu_share,
             is_load_urgent: admission.is_load_urgent(),
         };
         let is_memory_exhausted = &|state: &SharedState| state.is_memory_exhausted(&self.io.host);
@@ -85,7 +86,12 @@ impl<H: Host> Worker<H> {
         };
         let lag_bytes = state.log.saved.bytes_since(state.store.get_positions().applied);
         capacity.lag_fraction = lag_bytes as f64 / self.replay.get_max_apply_lag_bytes() as f64;
-        capacity.admission.add_sample(totals, capacity.lag_fraction);
+        let (plan, lag_fraction) = (self.replay.get_plan(), capacity.lag_fraction);
+        let is_behind =
+            plan.write_limit.is_some() || is_replay_behind(plan.cpu_share, lag_fraction);
+        let sample = self.replay.get_sample();
+        capacity.utilization.add_sample(totals.elapsed_time, sample, lag_fraction, is_behind);
+        capacity.admission.add_sample(totals, lag_fraction, is_behind);
         if state.assignment.loading_count == 0 {
             capacity.admission.reset_deadline();
         }
@@ -93,6 +99,5 @@ impl<H: Host> Worker<H> {
             state.log.progress.is_overloaded && self.loader.is_repairing();
         let has_priority = capacity.admission.is_load_urgent() || !state.is_serving();
         state.store.update_policy(|policy| policy.prioritizes_deferred_records = has_priority);
-        capacity.cpu_usage.add_sample(totals.elapsed_time, totals.busy_time);
     }
 }

@@ -13,6 +13,7 @@ use surgepage_protocol::control::progress::{
     DiskCondition, FullWorker, ReportProgress, Resource, ResourceLimit,
 };
 
+use super::recovery::HEALTHY_RATE_FRACTION;
 use super::{InSyncSet, LatestReport, MIN_REJOIN_HEADROOM};
 use crate::pushback::lag_bound::get_headroom;
 use crate::pushback::receive_lag::MIN_THROTTLED_LAG;
@@ -25,15 +26,23 @@ const MIN_LATENCY_RATIO: u64 = 8;
 const MIN_FULL_USAGE: f64 = 0.98;
 const MAX_SPACIOUS_USAGE: f64 = 0.95;
 
-/// A slow CPU is always this busy with the log that another copy's takes in this fraction of its time.
-const MIN_SLOW_BUSY_FRACTION: f64 = 0.85;
-const MAX_FAST_BUSY_FRACTION: f64 = 0.4;
+/// A saturated copy always has this utilization.
+const MIN_SLOW_UTILIZATION: f64 = 0.85;
+
+/// Another copy sustains the offered log if it takes it with the first utilization. Once writers are
+/// slowed, their rate is unknown, and that copy must be about twice as fast.
+const MAX_UNTHROTTLED_UTILIZATION: f64 = 0.75;
+const MAX_THROTTLED_UTILIZATION: f64 = 0.5;
+
+/// A copy keeps up while it has used less of its throttled range, where it allows over twice the
+/// write rate. In a long burst, some of many copies are always just inside that range.
+const MAX_THROTTLE_USAGE: f64 = 0.3;
 
 /// While its fault lasts, a copy rejoins only after this time and with this headroom.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(5);
 const FAULTY_REJOIN_HEADROOM: f64 = 1.25;
 
-/// How long a copy is not excluded again, after the load made another copy's disk as slow.
+/// How long a copy is not excluded again, after the load made the other copies as slow.
 const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(60);
 
 /// Why a copy is excluded from the in-sync set.
@@ -43,8 +52,8 @@ pub enum DiskFault {
     Slow,
     /// Its disk is full, and another copy's is not.
     Full,
-    /// Its CPU is saturated, and another copy's is mostly idle.
-    SlowCpu,
+    /// Its core or its disk is saturated, and another copy has spare capacity.
+    Saturated,
 }
 
 fn is_slower_disk(disk: DiskCondition, other: DiskCondition) -> bool {
@@ -53,16 +62,16 @@ fn is_slower_disk(disk: DiskCondition, other: DiskCondition) -> bool {
 }
 
 impl DiskFault {
-    fn is_evident(self, report: &LatestReport, other: &LatestReport) -> bool {
+    fn is_evident(self, report: &LatestReport, other: &LatestReport, max_utilization: f64) -> bool {
         let disks = report.disk.zip(other.disk);
         match self {
             Self::Slow => disks.is_some_and(|(disk, other)| is_slower_disk(disk, other)),
             Self::Full => disks.is_some_and(|(disk, other)| {
                 disk.usage >= MIN_FULL_USAGE && other.usage <= MAX_SPACIOUS_USAGE
             }),
-            Self::SlowCpu => report.cpu.zip(other.cpu).is_some_and(|(cpu, other)| {
-                cpu.min_busy_fraction >= MIN_SLOW_BUSY_FRACTION
-                    && other.max_busy_fraction <= MAX_FAST_BUSY_FRACTION
+            Self::Saturated => report.cpu.zip(other.cpu).is_some_and(|(cpu, other)| {
+                cpu.min_busy_fraction >= MIN_SLOW_UTILIZATION
+                    && other.max_busy_fraction <= max_utilization
             }),
         }
     }
@@ -120,11 +129,15 @@ impl InSyncSet {
             self.exclusions.insert(report.worker, (now, fault));
             return Some(false);
         };
+        if self.recovery.is_overloaded() && now >= start_time + MIN_EXCLUSION_DURATION {
+            self.workers[index].report.overload_rate =
+                Some((now + OVERLOAD_HOLD_DURATION, self.recovery.get_log_rate()));
+        }
         let may_rejoin = if self.workers[index].report.receive_lag.get_lag() >= MIN_THROTTLED_LAG {
             false
         } else if self.find_fault(now, index, disk).is_some()
             // Writers that it no longer slows may saturate the other copies too.
-            || (fault == DiskFault::SlowCpu && now < start_time + MIN_EXCLUSION_DURATION)
+            || (fault == DiskFault::Saturated && now < start_time + MIN_EXCLUSION_DURATION)
         {
             now >= start_time + MIN_EXCLUSION_DURATION && headroom >= FAULTY_REJOIN_HEADROOM
         } else if headroom >= MIN_REJOIN_HEADROOM && self.is_overload_general(now, index, disk) {
@@ -143,16 +156,26 @@ impl InSyncSet {
         let is_explained_by_load = overload.is_some_and(|(expiry_time, overloaded_disk)| {
             now < expiry_time && !is_slower_disk(disk, overloaded_disk)
         });
+        // A rate-limited disk looks idle up to its limit, which only an exclusion shows.
+        let is_as_fast =
+            self.workers[index].report.overload_rate.is_some_and(|(expiry_time, rate)| {
+                now < expiry_time && self.recovery.get_log_rate() > HEALTHY_RATE_FRACTION * rate
+            });
+        let max_utilization = if self.recovery.is_unthrottled() {
+            MAX_UNTHROTTLED_UTILIZATION
+        } else {
+            MAX_THROTTLED_UTILIZATION
+        };
         let faults = [
             Some(DiskFault::Full),
             (!is_explained_by_load).then_some(DiskFault::Slow),
-            Some(DiskFault::SlowCpu),
+            (!is_as_fast).then_some(DiskFault::Saturated),
         ];
         faults.into_iter().flatten().find(|fault| {
             self.has_other_copies(now, index, |other| {
-                !other.was_throttling
+                other.throttle_usage < MAX_THROTTLE_USAGE
                     && other.receive_lag.get_lag() < MIN_THROTTLED_LAG
-                    && fault.is_evident(&self.workers[index].report, other)
+                    && fault.is_evident(&self.workers[index].report, other, max_utilization)
             })
         })
     }

@@ -56,8 +56,8 @@ struct LatestReport {
     saved: Position,
     /// When the worker was asked to report again.
     interval: Duration,
-    /// Whether the worker throttled writers in its last report as a member.
-    was_throttling: bool,
+    /// How much of the throttled range of its tightest limit was used, in its last report as a member.
+    throttle_usage: f64,
     limits: Vec<ResourceLimit>,
     shortages: Shortages,
     receive_lag: ReceiveLagEstimator,
@@ -66,6 +66,8 @@ struct LatestReport {
     cpu: Option<CpuCondition>,
     /// The disk's condition in a general overload, and until when such a latency is no fault.
     overload_latency: Option<(Duration, DiskCondition)>,
+    /// The log rate of an overload without this worker, and until when such a rate is no fault of its.
+    overload_rate: Option<(Duration, f64)>,
     /// See [`RECOVERY_HOLD_DURATION`].
     recovery_hold_time: Duration,
 }
@@ -280,7 +282,7 @@ impl InSyncSet {
             is_eligible
         } else if is_pacing || has_recovered {
             has_recovered
-        } else if state.is_silent || (state.report.was_throttling && !state.is_in_sync) {
+        } else if state.is_silent || (state.report.throttle_usage > 0.0 && !state.is_in_sync) {
             // A short absence must not cost the slowest copy its membership during an overload.
             // Outside the set it would only lose more headroom.
             let mut limits = limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
@@ -299,8 +301,8 @@ impl InSyncSet {
         (state.is_serving, state.is_silent) = (report.is_serving, false);
         (state.report.time, state.silence_time, state.report.saved) = (now, now, saved);
         if is_in_sync && report.is_serving {
-            state.report.was_throttling =
-                limits.iter().any(|limit| get_headroom(limit, saved) < 1.0);
+            state.report.throttle_usage =
+                limits.iter().map(|limit| 1.0 - get_headroom(limit, saved)).fold(0.0, f64::max);
         }
         state.report.limits = limits;
         if report.is_serving {

@@ -25,7 +25,7 @@ const MIN_COPY_RATE_FRACTION: f64 = 0.25;
 const LAST_COPY_RATE_FRACTION: f64 = 0.2;
 
 /// The fraction of the members' rate from which a copy is healthy, and below which it stops being so.
-const HEALTHY_RATE_FRACTION: f64 = 0.7;
+pub(super) const HEALTHY_RATE_FRACTION: f64 = 0.7;
 const SLOW_RATE_FRACTION: f64 = 0.55;
 
 /// The fraction of the time with delayed appends at which an overload starts, and at which it ends.
@@ -117,6 +117,7 @@ pub(super) fn find_recovered_position(report: &ReportProgress) -> Position {
 pub(in crate::pushback) struct RecoveryPacer {
     delay_fraction: SmoothedRatio,
     is_overloaded: bool,
+    log_rate: SmoothedRatio,
     /// The log rate since the first of `copies` appeared, while none of them limited it.
     member_rate: SmoothedRatio,
     copies: BTreeMap<WorkerId, RecoveringCopy>,
@@ -127,6 +128,16 @@ impl RecoveryPacer {
     /// Returns whether writers have recently been delayed for most of the time.
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded
+    }
+
+    /// Returns whether writers have recently had the rate that they offer.
+    pub fn is_unthrottled(&self) -> bool {
+        self.delay_fraction.get_ratio() <= Some(ENDING_DELAY_FRACTION)
+    }
+
+    /// Returns the log's recent bytes per second.
+    pub fn get_log_rate(&self) -> f64 {
+        self.log_rate.get_ratio().unwrap_or(0.0)
     }
 
     /// Returns the copy that limits writers, and the bytes per second that it allows.
@@ -151,6 +162,7 @@ impl RecoveryPacer {
         let min_fraction =
             if self.is_overloaded { ENDING_DELAY_FRACTION } else { STARTING_DELAY_FRACTION };
         self.is_overloaded = self.delay_fraction.get_ratio() > Some(min_fraction);
+        self.log_rate.add_sample(byte_count as f64, seconds, seconds / RATE_FILTER_SECONDS);
         if self.copies.is_empty() {
             self.member_rate = SmoothedRatio::default();
         } else if self.limit.is_none() {

@@ -44,6 +44,11 @@ const OVERDUE_LAG_FRACTION: f64 = 0.95;
 const PACE_MARGINS: [f64; 2] = [1.06, 1.0];
 const SETTLING_LAG_FRACTIONS: Range<f64> = 0.7..0.85;
 
+/// Over these lags a further margin returns. Without it, the lag of a long burst drifts to the due lag,
+/// which leaves no slack for a disk that slows down.
+const RESTORING_MARGIN: f64 = 0.08;
+const RESTORING_LAG_FRACTIONS: Range<f64> = 0.855..0.88;
+
 /// The predicted peak lags over which the pace for young pages rises from zero to its full value.
 const STARTING_LAG_FRACTIONS: Range<f64> = 0.84..0.88;
 
@@ -251,10 +256,12 @@ impl FeedbackPolicy {
                 None => density * (ingest_rate * urgency).max(recovery_rate),
             }
         });
-        let progress =
-            normalize_to_range(backlog.get_lag(backlog.replayed), SETTLING_LAG_FRACTIONS);
+        let lag = backlog.get_lag(backlog.replayed);
         let [first_margin, steady_margin] = PACE_MARGINS;
-        page_rates.fold(0.0, f64::max) * (first_margin + (steady_margin - first_margin) * progress)
+        let margin = first_margin
+            + (steady_margin - first_margin) * normalize_to_range(lag, SETTLING_LAG_FRACTIONS)
+            + RESTORING_MARGIN * normalize_to_range(lag, RESTORING_LAG_FRACTIONS);
+        page_rates.fold(0.0, f64::max) * margin
     }
 
     /// Returns whether replay cannot keep up with `page_rate`.
