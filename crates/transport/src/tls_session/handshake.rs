@@ -14,6 +14,7 @@ use tokio_rustls::rustls::unbuffered::{
 use tokio_rustls::rustls::{ClientConfig, ExtractedSecrets, InvalidMessage, ServerConfig};
 
 use super::keys::{KeySchedule, SharedState};
+use super::pacing::run_paced_step;
 use super::{
     HEADER_BYTES, MAX_RECORD_BYTES, RecordOpener, RecordSealer, TlsSession, convert_error,
     parse_record_length,
@@ -31,9 +32,10 @@ impl TlsSession {
         name: ServerName<'static>,
         socket: &mut TcpStream,
     ) -> io::Result<Self> {
-        let mut client = UnbufferedClientConnection::new(config, name).map_err(convert_error)?;
+        let client = run_paced_step(|| UnbufferedClientConnection::new(config, name)).await;
+        let mut client = client.map_err(convert_error)?;
         let process_records = Handshake::<ClientConnectionData>::process_tls_records;
-        let peer_chain = run_handshake(&mut client, process_records, socket).await?;
+        let peer_chain = run_handshake(&mut client, process_records, socket, true).await?;
         let (secrets, keys) = client.dangerous_into_kernel_connection().map_err(convert_error)?;
         Ok(Self::new(secrets, KeySchedule::Client(keys), peer_chain))
     }
@@ -41,7 +43,8 @@ impl TlsSession {
     pub async fn accept(config: Arc<ServerConfig>, socket: &mut TcpStream) -> io::Result<Self> {
         let mut server = UnbufferedServerConnection::new(config).map_err(convert_error)?;
         let process_records = Handshake::<ServerConnectionData>::process_tls_records;
-        let peer_chain = run_handshake(&mut server, process_records, socket).await?;
+        // Every writer waits for a new leader's handshakes, so they are not paced.
+        let peer_chain = run_handshake(&mut server, process_records, socket, false).await?;
         let (secrets, keys) = server.dangerous_into_kernel_connection().map_err(convert_error)?;
         Ok(Self::new(secrets, KeySchedule::Server(keys), peer_chain))
     }
@@ -66,10 +69,12 @@ async fn run_handshake<Side>(
     handshake: &mut Handshake<Side>,
     process_records: ProcessRecords<Side>,
     socket: &mut TcpStream,
+    is_paced: bool,
 ) -> io::Result<Vec<CertificateDer<'static>>> {
     let (mut input, mut output, mut has_header) = (Vec::new(), Vec::new(), false);
     loop {
-        let result = process_input(handshake, process_records, &mut input, &mut output);
+        let mut step = || process_input(handshake, process_records, &mut input, &mut output);
+        let result = if is_paced { run_paced_step(step).await } else { step() };
         // After a failure, the output is an alert.
         result.and(socket.write_all(&std::mem::take(&mut output)).await)?;
         if !handshake.is_handshaking() {

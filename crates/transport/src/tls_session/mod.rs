@@ -7,6 +7,7 @@
 mod handshake;
 mod keys;
 mod opener;
+mod pacing;
 mod sealer;
 #[cfg(test)]
 mod tests;
