@@ -153,3 +153,9 @@ One run each, without a wrong page or a lost record.
 | The leader moves three times the log | Its tunnel took about 0.18% of a core for each MB/s received, and 0.12% for each sent. A follower would need 103% at 350 MB/s. | Faster machines. A chain through the followers would only move the bytes to them. |
 | Read latency is the machines' | The floor's p99 was 17-35 ms. The tunnel took twice the CPU time of the servers, and the hosts withheld as much as the servers used. | Machines with their own cores. Run 1's question about 1.25 times the floor is open until then. |
 | A rebuild in a burst takes 70 times its limit | Run 1 had single copies for ten minutes, in which two disks stalled and reads failed. | Copy from and to fast servers at full speed, whatever the slowest can spare. |
+
+## Run 3: run 1 again
+
+**The question.** Run 1's samples show that all of its 112 s of pushback, except 6 s at the start, fell in the ten minutes with single copies, when no slow server can be excluded.
+The [rebuild](../design/control/spare-capacity.md#a-rebuild-in-a-long-burst) and the [exclusion](../design/control/slow-nodes.md#a-copy-that-sleeps-while-it-falls-behind) have changed since.
+Does the same run now save all its log and fail no read? One machine cannot tell, since it has neither the disk space nor disks that slow down one at a time. The smallest cluster is that of run 1.
