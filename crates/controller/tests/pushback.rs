@@ -174,15 +174,16 @@ fn copy_that_restarts_with_under_3_percent_of_headroom_rejoins_during_an_overloa
     assert!(simulate_restart_during_overload(100));
 }
 
-/// Offers 1 MB/s for 30 s to copies that receive `capacities` bytes a millisecond and apply them at
-/// once. `None` is a silent copy. Returns the admitted bytes a millisecond, and the longest time
+/// Offers 1 MB/s for 30 s to copies that receive `get_capacities(second)` bytes a millisecond and apply
+/// them at once. `None` is a silent copy. Returns the admitted bytes a millisecond, and the longest time
 /// that the faster copy needed for the log that it lacked.
-fn simulate_log_streams(capacities: [Option<u64>; 2]) -> (u64, Duration) {
+fn simulate_log_streams(get_capacities: impl Fn(u64) -> [Option<u64>; 2]) -> (u64, Duration) {
     const DURATION_MILLIS: u64 = 30_000;
     let (mut limiter, mut log_end) = (create_limiter(1), Position(0));
     let (mut received, mut max_lag_millis) = ([Position(0); 2], 0);
     for millis in 1..=DURATION_MILLIS {
         let (now, mut lag_millis) = (Duration::from_millis(millis), u64::MAX);
+        let capacities = get_capacities(now.as_secs());
         for ((server, capacity), received) in (0..).zip(capacities).zip(&mut received) {
             let Some(capacity) = capacity else { continue };
             *received = log_end.min(*received + capacity);
@@ -216,7 +217,7 @@ fn writers_get_the_rate_at_which_the_most_current_copy_receives() {
     for (capacities, expected_rate) in
         [([None, Some(600)], 600), ([Some(600), Some(600)], 600), ([Some(100), Some(900)], 900)]
     {
-        let (rate, max_lag) = simulate_log_streams(capacities);
+        let (rate, max_lag) = simulate_log_streams(|_| capacities);
         assert!(rate.abs_diff(expected_rate) < 20, "{capacities:?}: {rate}");
         assert!(max_lag < Duration::from_millis(750), "{capacities:?}: {max_lag:?}");
     }
@@ -224,7 +225,17 @@ fn writers_get_the_rate_at_which_the_most_current_copy_receives() {
 
 #[test]
 fn copy_that_receives_nothing_does_not_slow_writers_while_another_is_current() {
-    assert_eq!(simulate_log_streams([Some(1), Some(2000)]), (1000, Duration::ZERO));
+    assert_eq!(simulate_log_streams(|_| [Some(1), Some(2000)]), (1000, Duration::ZERO));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the remaining copy is behind")]
+fn copy_with_a_congested_link_is_within_the_read_timeout_when_the_other_fails() {
+    let (_, max_lag) = simulate_log_streams(|second| [Some(600), (second < 10).then_some(2000)]);
+    assert!(
+        max_lag < Duration::from_secs(2),
+        "known issue: the remaining copy is behind by {max_lag:?}"
+    );
 }
 
 fn create_limiter_without(resource: Resource) -> WriteLimiter<u64> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use surgepage_controller::pushback::{DiskFault, WriteLimiter};
+use surgepage_controller::pushback::{Admission, DiskFault, WriteLimiter};
 use surgepage_controller::replay::WorkerSample;
 use surgepage_controller::utilization::UtilizationMonitor;
 use surgepage_format::Position;
@@ -11,7 +11,7 @@ use surgepage_protocol::control::progress::{
     DiskCondition, ReportProgress, Resource, ResourceLimit,
 };
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
-use surgepage_protocol::{ServerId, WorkerId};
+use surgepage_protocol::{ServerId, WorkerId, WriterId};
 
 /// Writers offer this many bytes in each millisecond.
 const OFFERED_RATE: u64 = 1000;
@@ -40,6 +40,8 @@ struct Outcome {
     refused_millis: u64,
     /// For how long each server was outside the set.
     excluded_millis: [u64; 3],
+    /// How often any server left the set.
+    exclusion_count: u32,
     named_fault: Option<(WorkerId, DiskFault)>,
 }
 
@@ -70,7 +72,7 @@ fn run_simulation(get_disks: impl Fn(u64, u64) -> [Disk; 3]) -> Outcome {
     let map = ShardMap { shards: shards.into(), ..ShardMap::default() };
     let (mut saved, mut applied, mut write_rate) = (Position(0), [Position(0); 3], 0.0);
     let mut limiter = WriteLimiter::<()>::new(Duration::ZERO, saved..saved, BOUND, &map);
-    let mut outcome = Outcome::default();
+    let (mut outcome, mut has_queued_append) = (Outcome::default(), false);
     let mut monitors: [(UtilizationMonitor, WorkerSample); 3] = Default::default();
     for millis in 0..60_000 {
         let now = Duration::from_millis(millis);
@@ -85,6 +87,7 @@ fn run_simulation(get_disks: impl Fn(u64, u64) -> [Disk; 3]) -> Outcome {
             sample.disk_busy_time += disk_time;
             // The model has no optional replay.
             monitor.add_sample(now, sample, 1.0, false);
+            let was_in_sync = limiter.is_in_sync(create_worker_id(server));
             if millis % 20 == 0 {
                 let report = create_report(server, disk, applied[server], saved);
                 let cpu = Some(monitor.build_condition().into());
@@ -93,8 +96,18 @@ fn run_simulation(get_disks: impl Fn(u64, u64) -> [Disk; 3]) -> Outcome {
             let is_in_sync = limiter.is_in_sync(create_worker_id(server));
             assert!(!is_in_sync || saved <= applied[server] + BOUND, "{server} at {now:?}");
             outcome.excluded_millis[server] += u64::from(!is_in_sync);
+            outcome.exclusion_count += u32::from(was_in_sync && !is_in_sync);
         }
-        let byte_count = OFFERED_RATE * u64::from(limiter.try_admit(now, saved, OFFERED_RATE));
+        if !has_queued_append && !limiter.try_admit(now, saved, OFFERED_RATE) {
+            limiter.enqueue_append(now, WriterId(1), OFFERED_RATE, ());
+            has_queued_append = true;
+        }
+        let admission = match has_queued_append {
+            true => limiter.poll_admission(now, saved),
+            false => Some(Admission::Admitted(())),
+        };
+        has_queued_append = admission.is_none();
+        let byte_count = OFFERED_RATE * u64::from(admission == Some(Admission::Admitted(())));
         outcome.refused_millis += u64::from(byte_count == 0);
         saved = saved + byte_count;
         write_rate += (byte_count as f64 - write_rate) / 300.0;
@@ -185,4 +198,22 @@ fn exclusion_ends_within_a_second_if_it_overloads_rate_limited_disks() {
         [Disk { capacity: 800, ..SLOW }, other, other]
     });
     assert!(outcome.excluded_millis.iter().sum::<u64>() < 1000, "{outcome:?}");
+}
+
+#[test]
+fn overload_of_rate_limited_disks_that_look_idle_excludes_a_copy_only_once() {
+    let other = Disk { capacity: 850, full_rates: [Some(3000); 2], ..HEALTHY };
+    let disks = [Disk { capacity: 800, ..DISK_BOUND }, other, other];
+    let outcome = run_simulation(|second, _| if second < 55 { disks } else { [HEALTHY; 3] });
+    assert_eq!(outcome.exclusion_count, 1, "{outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: two slow servers delay appends")]
+fn two_slow_servers_that_share_a_shard_delay_no_append_beside_a_fast_one() {
+    let outcome = run_fault([SLOW, HEALTHY, SLOW]);
+    assert!(
+        outcome.refused_millis == 0,
+        "known issue: two slow servers delay appends: {outcome:?}"
+    );
 }

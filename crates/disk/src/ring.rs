@@ -70,9 +70,9 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Ring<Buffer> {
 
 impl<Buffer> Ring<Buffer> {
     fn choose_flags(&self, now: Instant) -> squeue::Flags {
-        let may_block = MAX_IN_FLIGHT - self.free_slots.len() >= MAX_DIRECT_SUBMISSIONS
-            || now >= self.direct_submission_deadline;
-        if may_block { squeue::Flags::ASYNC } else { squeue::Flags::empty() }
+        let in_flight_count = MAX_IN_FLIGHT - self.free_slots.len();
+        let is_async = may_block(in_flight_count, now, self.direct_submission_deadline);
+        if is_async { squeue::Flags::ASYNC } else { squeue::Flags::empty() }
     }
 
     /// Submits the started parts in one system call. Returns whether the kernel took them all.
@@ -141,6 +141,11 @@ impl<Buffer> Drop for Ring<Buffer> {
     }
 }
 
+/// Returns whether a submission at `now` is expected to sleep. `deadline` is that of the last response.
+fn may_block(in_flight_count: usize, now: Instant, deadline: Instant) -> bool {
+    in_flight_count >= MAX_DIRECT_SUBMISSIONS || now >= deadline
+}
+
 fn build_entry<Buffer: AsRef<[u8]> + AsMut<[u8]>>(job: &mut Job<Buffer>) -> squeue::Entry {
     let file = types::Fd(job.request.file.as_raw_fd());
     let offset = job.get_part_offset();
@@ -163,6 +168,17 @@ fn build_entry<Buffer: AsRef<[u8]> + AsMut<[u8]>>(job: &mut Job<Buffer>) -> sque
 mod tests {
     use super::*;
     use crate::{AlignedBuffer, BLOCK_BYTES, DiskFile, Priority, Request};
+
+    /// Another process can fill the device's queue at any time after a response.
+    #[test]
+    #[should_panic(expected = "known issue: the caller submits by itself")]
+    fn caller_does_not_submit_to_a_queue_that_has_filled_since_the_last_response() {
+        let now = Instant::now();
+        assert!(
+            may_block(0, now, now + MAX_RESPONSE_AGE),
+            "known issue: the caller submits by itself"
+        );
+    }
 
     #[tokio::test]
     async fn caller_submits_only_while_the_device_is_known_to_respond() {

@@ -279,6 +279,17 @@ fn overload_stays_below_the_quota_of_a_disk_that_stalls_reads() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: replay makes reads late")]
+fn reads_are_on_time_in_every_second_of_an_overload_of_a_disk_with_a_quota() {
+    let trace = run_simulation("feedback", SETTINGS, 30, |_| Conditions {
+        image_quota: Some(700.0),
+        ..Conditions::with_rate(OVERLOAD_RATE)
+    });
+    let late_fraction = trace.summarize(0..30, |window| window.late_read_fraction);
+    assert!(late_fraction.max < 0.01, "known issue: replay makes reads late: {late_fraction:?}");
+}
+
+#[test]
 fn disk_stalls_that_replay_does_not_cause_cost_writers_little() {
     let [without_stalls, with_stalls] = [false, true].map(|has_disk_stalls| {
         run_simulation("feedback", SETTINGS, 80, |_| Conditions {
