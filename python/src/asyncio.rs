@@ -11,6 +11,8 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use tokio::task::AbortHandle;
 
+use crate::read_batcher::ReadBatcher;
+
 /// Makes the Python value of a finished call.
 pub type Outcome = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
@@ -20,6 +22,7 @@ pub struct CompletionQueue {
     /// `reader` has a byte while `calls` is not empty.
     writer: UnixStream,
     reader: UnixStream,
+    pub read_batcher: Arc<ReadBatcher>,
 }
 
 thread_local! {
@@ -40,7 +43,12 @@ pub fn create_future(py: Python<'_>) -> PyResult<(Bound<'_, PyAny>, Arc<Completi
 fn add_queue(event_loop: &Bound<'_, PyAny>) -> PyResult<Arc<CompletionQueue>> {
     let (py, (writer, reader)) = (event_loop.py(), UnixStream::pair()?);
     reader.set_nonblocking(true)?;
-    let queue = Arc::new(CompletionQueue { calls: Mutex::default(), writer, reader });
+    let queue = Arc::new(CompletionQueue {
+        calls: Mutex::default(),
+        writer,
+        reader,
+        read_batcher: Arc::default(),
+    });
     event_loop.call_method1("add_reader", (queue.reader.as_raw_fd(), Dispatcher(queue.clone())))?;
     let mut queues = QUEUES.take();
     queues.retain(|(known, _)| {

@@ -4,6 +4,7 @@ mod asyncio;
 mod batch;
 mod client;
 mod error;
+mod read_batcher;
 mod runtime;
 mod subscription;
 mod transaction;

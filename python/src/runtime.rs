@@ -109,12 +109,13 @@ impl Executor {
             return self.run_call(py, call);
         }
         let (future, queue) = create_future(py)?;
-        let (target, call) = (future.clone().unbind(), Box::pin(call));
-        self.runtime.spawn(async move {
+        let (target, read_batcher) = (future.clone().unbind(), queue.read_batcher.clone());
+        let read = Box::pin(async move {
             let result = call.await;
             queue
                 .push_outcome(target, Box::new(|py| result.map_err(convert_error)?.into_py_any(py)))
         });
+        read_batcher.add_read(&future, self.runtime.handle(), read)?;
         Ok(future.unbind())
     }
 

@@ -36,6 +36,28 @@ def test_appends_keep_their_order_in_successive_loops(cluster_file: Path) -> Non
         asyncio.run(append_and_read())
 
 
+@pytest.mark.parametrize("run_length", [1, 5, 40])
+def test_concurrent_reads_of_two_clients_get_their_own_results(
+    cluster_file: Path, run_length: int
+) -> None:
+    clients, file = (
+        [aio.Client(cluster_file, timeout=60) for _ in range(2)],
+        random.getrandbits(128),
+    )
+    batch = Batch()
+    for block in range(101):
+        batch.write((file, block), 0, bytes([block]))
+
+    async def read_blocks() -> list[bytes | None]:
+        async with await clients[0].open_writer() as writer:
+            position = (await writer.append(batch)).end
+        readers = [clients[block // run_length % 2] for block in range(101)]
+        reads = (reader.get_page((file, block), position) for block, reader in enumerate(readers))
+        return await asyncio.gather(*reads)
+
+    assert [page and page[0] for page in asyncio.run(read_blocks())] == list(range(101))
+
+
 def test_concurrent_transactions_lose_no_increment(cluster_file: Path) -> None:
     page_id = (random.getrandbits(128), 0)
 

@@ -18,23 +18,40 @@ between calls: writers, the cache's feed and forwarding.
 **The exit.** `asyncio.run` joins the threads of `to_thread` before any `atexit` handler runs, so `Subscription.close` alone would fix only programs that call it. A waiting call therefore fails once the loop's default executor has shut down,
 which Python shows only in private attributes. Ending calls when the main thread ends would break programs whose other threads follow the log.
 
+## Grouping asyncio's reads
+
+With a task for each read, asyncio reached 27% of Rust's pipelined rate. Tokio's multi-threaded scheduler runs a just-woken sender next, so each request got its own send.
+
+| Attempt | 8 in flight, reads a second | 64 in flight | Client CPU at 64, us |
+|---|--:|--:|--:|
+| A task for each read | 59,800-64,300 | 71,800-80,300 | 21.9-24.0 |
+| Hand one iteration's tasks to the runtime together | | | No gain, on a loaded machine |
+| One task for up to 16 reads; only a lone read starts at once | 51,200-53,700 | 108,900-114,500 | 16.5-17.4 |
+| **The same, but each read starts at once while under 8 are in progress** | 55,600-59,800 | 108,900-117,000 | 16.2-17.3 |
+
+So 64 in flight gain 47%, and 8 lose 8%. The first and last rows alternated three times.
+
 ## Measurements
 
-One run of the three `measure_client` programs in turn, against two page servers of two workers in memory. The load average from other work rose
-from 15 meanwhile, which favours the left columns. Each cell is calls or pages a second, and microseconds of client CPU for each.
+The `measure_client` programs, without LTO, against `dev up --cores-per-server 2` in memory, all on six CPUs of a 2.1 GHz Xeon. Rust and C alternated three times, and each cell
+is their mean; Python ran once. Cells are calls or pages a second, and microseconds of client CPU for each.
 
-| Call | Rust | C | Python | asyncio |
-|---|---|---|---|---|
-| Read of 1 page | 9,470; 41 | 10,630; 33 | 10,090; 34 | 5,340; 77 |
-| 64 of those in flight | 144,800; 5.9 | | | 29,500; 27 |
-| Read of 256 pages, for each | 236,200; 2.5 | 158,500; 2.5 | 132,200; 3.3 | 82,200; 5.1 |
-| Append to 1 page | 2,210; 42 | 1,790; 60 | 1,510; 94 | 1,000; 201 |
-| Append to 256 pages | 1,430; 58 | 1,250; 90 | 1,020; 113 | 850; 225 |
-| Transaction on 1 page | 1,030; 145 | 1,010; 136 | 890; 209 | 610; 421 |
-| Transaction on 256 pages | 209; 1,130 | 211; 1,210 | 223; 1,260 | 168; 2,130 |
+| Call | Rust | C | C / Rust | Python | asyncio |
+|---|---|---|--:|---|---|
+| Read of 1 page | 21,300; 18 | 20,100; 19 | 0.94 | 15,700; 28 | 8,300; 75 |
+| 64 of those in flight | 283,000; 3.5 | | | | 106,000; 18 |
+| Read of 256 pages, for each | 466,000; 2.0 | 321,000; 2.9 | 0.69 | 294,000; 3.2 | 215,000; 4.4 |
+| Append to 1 page | 8,060; 27 | 7,320; 45 | 0.91 | 7,040; 54 | 5,250; 99 |
+| Append to 256 pages | 4,400; 43 | 3,660; 84 | 0.83 | 3,470; 92 | 2,830; 159 |
+| Transaction on 1 page | 5,020; 60 | 4,770; 68 | 0.95 | 2,910; 152 | 1,810; 318 |
+| Transaction on 256 pages | 817; 753 | 695; 964 | 0.85 | 586; 1,230 | 476; 1,640 |
 
-**Two goals are missed.** C is within 10% of Rust for lone reads and transactions, but its appends are 13-19% slower, probably from two more wake-ups. Its large read was a third
-slower at equal CPU time. asyncio reaches 20% of Rust's pipelined reads, where the goal is half.
+## The goals that are missed
 
-Handing the reads of one iteration of the loop to the runtime together gained nothing in CPU time: 36 us for each read before and after. The profile has 46% in the kernel on the runtime's thread, mostly wake-ups.
-The likely cause is that tokio's multi-threaded scheduler runs a just-woken sender next, so each request gets its own send. One task for all gathered reads would avoid that, and is not measured yet.
+**C is within 10% of Rust for one page, and not for 256.** Rust returns a slice of its receive buffer, and C copies each page to the caller's. That is the 0.9 us for each page, in reads and in transactions,
+and the thread is 93% busy, so overlapping it would gain nothing. Only an API that lends buffers would remove it, and an engine would then copy into its own pool.
+An append costs 18 us more for the two wake-ups of the writer's thread, and the C program also encodes its batch in each call.
+Letting the caller drive that runtime would stall a cache's feed between calls, so we did not build it.
+
+**asyncio reaches 40% of Rust's pipelined rate, where the goal is half.** The event loop's thread is the limit, at 8.8 us for each read where 7.1 would do. The interpreter has 63% of that thread,
+the C library 16%, half of which is the copy into `bytes`, and our module 11%. The same loop without I/O takes 2.6 us.
