@@ -4,6 +4,7 @@
 //! pipeline delays only its owner, and a read that waits for a position or the disk blocks no
 //! other read. Every accepted page gets exactly one reply, unless its connection closes.
 
+mod activity;
 mod clients;
 mod internal;
 mod metadata;
@@ -26,6 +27,7 @@ use surgepage_protocol::message::GetPages;
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_store::{ReadKind, ReadRequest, Store};
 
+use self::activity::ClientActivity;
 pub use self::clients::ClientId;
 use self::clients::{ClientTable, PAGES_PER_TURN};
 use self::internal::INTERNAL_TOKEN;
@@ -55,8 +57,7 @@ const MAX_PREFETCHED_PAGES: usize = 16;
 pub(crate) struct ReadQueue {
     pub clients: ClientTable,
     pub internal: InternalReads,
-    /// When a client last connected or read.
-    pub last_client_activity: Instant,
+    pub activity: ClientActivity,
     waiting: WaitingRequests,
     encoder: ReplyEncoder,
     /// How many of the next pages to start have been prefetched.
@@ -68,7 +69,7 @@ impl ReadQueue {
         Self {
             clients: ClientTable::new(reply_bytes),
             internal: InternalReads::default(),
-            last_client_activity: now,
+            activity: ClientActivity::new(now),
             waiting: WaitingRequests::default(),
             encoder: ReplyEncoder::new(format),
             prefetched_count: 0,
@@ -108,7 +109,7 @@ impl ReadQueue {
     ) -> Result<Option<Box<ControlCall>>, ServiceError> {
         let kind = match frame.kind {
             FrameKind::GetPages | FrameKind::GetPageVersions => {
-                self.last_client_activity = now;
+                self.activity.record_read(now);
                 ReadKind::Client
             }
             FrameKind::CopyPages => ReadKind::Background,

@@ -222,8 +222,9 @@ impl<H: Host> Worker<H> {
 impl<H: Host> Worker<H> {
     /// Registers a connection whose replies go to `sink`.
     pub fn handle_connect(&mut self, now: Instant, sink: Box<dyn ReplySink>) -> ClientId {
-        self.reads.last_client_activity = now;
-        self.reads.clients.add_client(sink)
+        let client = self.reads.clients.add_client(sink);
+        self.reads.activity.record_connection(now, client);
+        client
     }
 
     /// Forgets `client` and its requests.

@@ -28,9 +28,6 @@ const MAX_BACKGROUND_DELAY_FOR_INDEXING: Duration = Duration::from_millis(2);
 /// The interval of periodic work while no record is pending.
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long no client must have connected or read before work that takes milliseconds may run.
-const MIN_QUIET_TIME: Duration = Duration::from_secs(1);
-
 pub(super) struct Schedule {
     next_prefault: Instant,
     last_tick: Instant,
@@ -184,7 +181,8 @@ impl<H: Host> Worker<H> {
 
     /// Spends up to half of a quiet worker's time on page faults that reads would otherwise meet.
     fn prefault_memory(&mut self, start: Instant) -> bool {
-        let has_prefaulted = start - self.reads.last_client_activity > MIN_QUIET_TIME
+        let is_open = |client| self.reads.clients.get_client(client).is_some();
+        let has_prefaulted = self.reads.activity.check_quiet(start, is_open)
             && start >= self.schedule.next_prefault
             && self.state.is_serving()
             && self.state.store.prefault_region();
