@@ -52,6 +52,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Backend<Buffer> {
         })
     }
 
+    #[inline(always)]
     pub fn start_part(&mut self, job: Job<Buffer>) {
         match self {
             Self::IoUring(ring) => ring.start_part(job),
@@ -66,6 +67,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Backend<Buffer> {
         }
     }
 
+    #[inline(always)]
     pub fn take_finished_part(&mut self) -> Option<FinishedPart<Buffer>> {
         match self {
             Self::IoUring(ring) => ring.take_finished_part(),

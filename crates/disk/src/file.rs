@@ -212,6 +212,7 @@ impl AsRawFd for DiskFile {
 
 /// Returns how many leading bytes of `buffer` need no further system call, after one that
 /// transferred `byte_count` from `start`. A read that reached the end of the file zeroes the rest.
+#[inline(always)]
 pub(crate) fn count_finished_bytes(
     operation: Operation,
     buffer: &mut (impl AsRef<[u8]> + AsMut<[u8]> + ?Sized),

@@ -28,6 +28,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]>> Job<Buffer> {
         self.finished_bytes..self.finished_bytes + self.part_bytes
     }
 
+    #[inline(always)]
     pub fn run_part(mut self) -> FinishedPart<Buffer> {
         let (offset, range) = (self.get_part_offset(), self.get_part_range());
         let Request { file, operation, buffer, .. } = &mut self.request;

@@ -114,6 +114,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
     }
 
     /// Returns a finished request, without a system call.
+    #[inline(always)]
     pub fn take_completion(&mut self) -> Option<Completion<Buffer>> {
         if self.completions.is_empty() && self.in_flight_count > 0 {
             self.reap_parts();
@@ -180,6 +181,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         self.in_flight_count < MAX_IN_FLIGHT && self.window.has_room(self.get_foreground_count())
     }
 
+    #[inline(always)]
     fn start_part(&mut self, mut job: Job<Buffer>, now: Instant) {
         let remaining_bytes = job.request.buffer.as_ref().len() - job.finished_bytes;
         job.part_bytes = remaining_bytes.min(MAX_FOREGROUND_PART_BYTES);
@@ -204,6 +206,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         }
     }
 
+    #[inline(always)]
     fn delay_or_finish_part(&mut self, mut part: FinishedPart<Buffer>, now: Instant) {
         if matches!(self.backend, Backend::Inline(_)) {
             // It ran at once, without a reading of the clock.
@@ -215,6 +218,7 @@ impl<Buffer: AsRef<[u8]> + AsMut<[u8]> + Send + 'static> Disk<Buffer> {
         }
     }
 
+    #[inline(always)]
     fn finish_part(&mut self, (mut job, result): FinishedPart<Buffer>, now: Instant) {
         self.in_flight_count -= 1;
         self.counters.operation_count += 1;

@@ -33,7 +33,7 @@ impl ExpiryQueue {
         self.chunks.len() * CHUNK_ENTRIES * size_of::<Entry>()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push_entry(&mut self, position: Position, ordinal: Ordinal) {
         let (stripe_index, page_mask) = (ordinal / STRIPE_PAGES, get_page_bit(ordinal));
         if let Some(last) = self.chunks.back_mut().and_then(VecDeque::back_mut)
@@ -53,7 +53,7 @@ impl ExpiryQueue {
     }
 
     /// Removes a page of the first entry, if that is at or before `horizon`.
-    #[inline]
+    #[inline(always)]
     pub fn pop_page(&mut self, horizon: Position) -> Option<Ordinal> {
         let chunk = self.chunks.front_mut()?;
         let entry = chunk.front_mut().filter(|entry| entry.position <= horizon)?;

@@ -147,6 +147,7 @@ impl Pages {
     }
 
     /// Returns whether the page's base is installed.
+    #[inline(always)]
     pub fn can_replay(&self, ordinal: Ordinal) -> bool {
         let shard = self.get_shard(self.catalog.table.get_page_id(ordinal));
         self.catalog.shard_states.is_ready(shard)
@@ -181,7 +182,7 @@ impl Pages {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn expire_page(&mut self, ordinal: Ordinal) {
         let (horizon, settle_horizon) = (self.get_oldest_needed(), self.get_expiry_horizon());
         if let Some(position) = self.catalog.expire_page(ordinal, horizon, settle_horizon) {

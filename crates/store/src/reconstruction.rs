@@ -109,7 +109,7 @@ impl Plan {
 
     #[inline]
     pub fn get_runs<'a>(&self, page: &'a ActivePage) -> &'a [Run] {
-        &page.runs[self.run_indexes[0]..self.run_indexes[1]]
+        &page.runs.as_slice()[self.run_indexes[0]..self.run_indexes[1]]
     }
 
     /// Selects among the runs that end at or before `end`.

@@ -115,11 +115,7 @@ impl RecordFormat for NativeFormat {
     }
 
     fn describe_record(&self, payload: &[u8]) -> RecordTraits {
-        let operation = Operation::decode(payload);
-        RecordTraits {
-            initializes_page: matches!(operation, Ok(Operation::Image(_))),
-            cost_nanos: operation.map_or(0, |operation| operation.estimate_cost_nanos()),
-        }
+        Operation::describe_payload(payload)
     }
 
     fn apply_record(

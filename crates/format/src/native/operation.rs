@@ -1,7 +1,7 @@
 //! The encoding and the redo of each native operation.
 
 use super::slotted::{self, MAX_VALUE_BYTES};
-use crate::{PAGE_SIZE, Page, compute_checksum, mix_bits};
+use crate::{PAGE_SIZE, Page, RecordTraits, compute_checksum, mix_bits};
 
 /// The rounds of [`Operation::Compute`] that nominally take one microsecond.
 pub const COMPUTE_ROUNDS_PER_MICROSECOND: u32 = 210;
@@ -132,15 +132,19 @@ impl<'a> Operation<'a> {
         output.extend_from_slice(bytes);
     }
 
+    /// Returns the traits of the operation in `payload`. It decodes only the opcodes whose traits
+    /// differ, because a branch for each opcode is often mispredicted.
     #[inline(always)]
-    pub(super) fn estimate_cost_nanos(&self) -> u32 {
-        match *self {
-            Self::Image(_) => 500,
-            Self::Compute { round_count, .. } => {
-                100 + round_count * 1000 / COMPUTE_ROUNDS_PER_MICROSECOND
+    pub(super) fn describe_payload(payload: &'a [u8]) -> RecordTraits {
+        let has_own_traits = matches!(payload.first(), Some(&(IMAGE | COMPUTE)));
+        let (initializes_page, cost_nanos) = match has_own_traits.then(|| Self::decode(payload)) {
+            Some(Ok(Self::Image(_))) => (true, 500),
+            Some(Ok(Self::Compute { round_count, .. })) => {
+                (false, 100 + round_count * 1000 / COMPUTE_ROUNDS_PER_MICROSECOND)
             }
-            _ => 100,
-        }
+            _ => (false, 100),
+        };
+        RecordTraits { initializes_page, cost_nanos }
     }
 
     #[inline(always)]

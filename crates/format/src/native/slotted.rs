@@ -98,6 +98,7 @@ fn search_slots(slots: &[Slot], is_before: impl Fn(u64) -> bool) -> usize {
 }
 
 /// Inserts an entry, after compacting the heap if necessary. Returns whether the entry fits.
+#[inline(always)]
 pub(super) fn try_insert_entry(page: &mut Page, key: u64, value: &[u8]) -> bool {
     let entry_bytes = SLOT_BYTES + value.len();
     let mut header = Header::read(page);
@@ -140,11 +141,23 @@ pub(super) fn remove_upper_half(page: &mut Page) {
 /// Stores the entries again in slot order, without those that no longer fit.
 #[cold]
 fn compact_heap(page: &mut Page) -> Header {
-    let original = *page;
-    let mut header = Header::default();
-    for (key, value) in list_entries(&original) {
-        if header.has_free_bytes(SLOT_BYTES + value.len()) {
-            header.store_entry(page, header.slot_count, key, value);
+    let (mut header, slots) = (Header::default(), Header::read(page).get_slots(page));
+    // Storing these first entries would change no byte. After a split, that is all of them.
+    for range in slots.iter().map(get_value_range) {
+        if range.end != PAGE_SIZE - header.heap_bytes
+            || !header.has_free_bytes(SLOT_BYTES + range.len())
+        {
+            break;
+        }
+        header.slot_count += 1;
+        header.heap_bytes += range.len();
+    }
+    if header.slot_count < slots.len() {
+        let original = *page;
+        for (key, value) in list_entries(&original).skip(header.slot_count) {
+            if header.has_free_bytes(SLOT_BYTES + value.len()) {
+                header.store_entry(page, header.slot_count, key, value);
+            }
         }
     }
     header.write(page);

@@ -17,8 +17,9 @@ use crate::memory::MemoryGovernor;
 use crate::server::Server;
 use crate::store_files::{StoreFiles, convert_io_kind};
 
-/// A store's request, which the disk queue carries as its buffer.
-struct RequestBuffer(IoRequest);
+/// A store's request, which the disk queue carries as its buffer. The queue moves it several times,
+/// which costs more than the box.
+struct RequestBuffer(Box<IoRequest>);
 
 impl AsRef<[u8]> for RequestBuffer {
     fn as_ref(&self) -> &[u8] {
@@ -72,7 +73,7 @@ impl Host for MachineHost {
                 IoPriority::Foreground => Priority::Foreground,
                 IoPriority::Background => Priority::Background,
             },
-            buffer: RequestBuffer(request),
+            buffer: RequestBuffer(Box::new(request)),
         };
         match request.operation {
             Operation::Write if is_disk_full() => {
@@ -92,7 +93,7 @@ impl Host for MachineHost {
     #[inline]
     fn take_io_completion(&mut self) -> Option<(IoRequest, io::Result<()>)> {
         let Completion { request, result } = self.disk.take_completion()?;
-        Some((request.buffer.0, result))
+        Some((*request.buffer.0, result))
     }
 
     fn get_background_backlog(&self) -> usize {

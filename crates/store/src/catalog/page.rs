@@ -77,6 +77,20 @@ pub(crate) struct ActivePage {
 
 const _: () = assert!(size_of::<ActivePage>() == 128);
 
+/// Most pages have few runs, and most positions follow all of them.
+#[inline(always)]
+fn count_runs_up_to(runs: &[Run], position: Position) -> usize {
+    match runs {
+        [earlier @ .., last] if last.end > position => match earlier {
+            [.., previous] if previous.end > position => {
+                earlier.partition_point(|run| run.end <= position)
+            }
+            _ => earlier.len(),
+        },
+        _ => runs.len(),
+    }
+}
+
 impl ActivePage {
     #[inline]
     pub fn has_pending_records(&self) -> bool {
@@ -100,7 +114,7 @@ impl ActivePage {
 
     /// Returns the newest version at or before `position`, and the position of the next version if
     /// there is one. Returns `None` if an installed image has replaced the history at `position`.
-    #[inline]
+    #[inline(always)]
     pub fn find_base(&self, position: Position) -> Option<(Version, Option<Position>)> {
         if self.latest.position <= position {
             return Some((self.latest, None));
@@ -112,20 +126,20 @@ impl ActivePage {
     }
 
     /// Returns how many runs end at or before `position`.
-    #[inline]
+    #[inline(always)]
     pub fn count_runs_up_to(&self, position: Position) -> usize {
-        self.runs.partition_point(|run| run.end <= position)
+        count_runs_up_to(&self.runs, position)
     }
 
     /// Returns the runs that end after `start`, and at or before `end`.
-    #[inline]
+    #[inline(always)]
     pub fn get_runs_between(&self, start: Position, end: Position) -> &[Run] {
-        let runs = &self.runs[self.count_runs_up_to(start)..];
-        &runs[..runs.partition_point(|run| run.end <= end)]
+        let runs = &self.runs.as_slice()[self.count_runs_up_to(start)..];
+        &runs[..count_runs_up_to(runs, end)]
     }
 
     /// Returns the runs of the pending records that precede `buffered_records`.
-    #[inline]
+    #[inline(always)]
     pub fn get_spilled_runs(&self, buffered_records: &[u8]) -> &[Run] {
         if self.runs.last().is_none_or(|run| run.end <= self.latest.position) {
             return &[];
@@ -152,6 +166,7 @@ impl ActivePage {
     }
 
     /// Removes the versions and the runs that no read at or after `horizon` needs.
+    #[inline(always)]
     pub fn expire_history(&mut self, horizon: Position, retired: &mut RetiredSpace) {
         let versions = &self.older_versions;
         if versions.is_empty() {
@@ -188,7 +203,7 @@ impl ActivePage {
     }
 
     /// Removes the records up to `position` from the buffer. Returns their cost.
-    #[inline]
+    #[inline(always)]
     pub(super) fn trim_buffer(
         &mut self,
         position: Position,
@@ -206,6 +221,7 @@ impl ActivePage {
     }
 
     /// See [`super::PageChange::AddVersion`].
+    #[inline(always)]
     pub(super) fn add_version(
         &mut self,
         version: Version,

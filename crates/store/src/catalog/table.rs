@@ -185,7 +185,7 @@ impl PageTable {
     }
 
     /// Returns the content of the page's latest version.
-    #[inline]
+    #[inline(always)]
     pub fn get_content(&self, ordinal: Ordinal) -> Content {
         match self.entries[ordinal].content {
             Content { address: ACTIVE, checksum: index } => {
@@ -211,7 +211,7 @@ impl PageTable {
     }
 
     /// Returns a position that no pending record of the page precedes, if it has any.
-    #[inline]
+    #[inline(always)]
     pub fn get_oldest_pending(&self, ordinal: Ordinal) -> Option<Position> {
         match self.get_active(ordinal) {
             Some(page) => page.has_pending_records().then_some(page.oldest_pending),
@@ -271,7 +271,7 @@ impl PageTable {
     }
 
     /// Gives the page `content` at every retained position. Returns its state if it was active.
-    #[inline]
+    #[inline(always)]
     pub fn settle_page(&mut self, ordinal: Ordinal, content: Content) -> Option<ActivePage> {
         // Mutable access would allocate the entry of a page that stays absent.
         if self.entries[ordinal].content == content {
@@ -342,7 +342,7 @@ impl PageTable {
     }
 
     /// Returns the element's index.
-    #[inline]
+    #[inline(always)]
     fn assign_active_element(&mut self, ordinal: Ordinal) -> usize {
         let length = self.active_pages.len() as u32;
         let mut unused_indexes = std::iter::from_fn(|| self.unused_active_indexes.pop());
@@ -389,7 +389,7 @@ impl PageTable {
     }
 
     /// Like [`Self::prefetch_pages`], for at most [`MAX_BATCH_PAGES`]. Returns the active ones.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_active_pages(
         &self,
         ordinals: &[Ordinal],

@@ -93,9 +93,12 @@ impl Maintenance {
 
 fn expire_history(pages: &mut Pages) -> bool {
     let horizon = pages.get_expiry_horizon();
-    let entries = std::iter::from_fn(|| pages.expiry_queue.pop_page(horizon));
-    let ordinals: ArrayVec<_, EXPIRED_PAGES_PER_STEP> =
-        entries.take(EXPIRED_PAGES_PER_STEP).collect();
+    let mut ordinals = ArrayVec::<_, EXPIRED_PAGES_PER_STEP>::new();
+    while !ordinals.is_full()
+        && let Some(ordinal) = pages.expiry_queue.pop_page(horizon)
+    {
+        ordinals.push(ordinal);
+    }
     for batch in ordinals.chunks(MAX_BATCH_PAGES) {
         pages.catalog.table.prefetch_active_pages(batch).for_each(ActivePage::prefetch_history);
     }

@@ -11,7 +11,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 use crate::catalog::{
     ActivePage, Catalog, EncodedRun, HistoryPart, Ordinal, PackedRun, PackedRuns, PageChange,
-    PageTable, Update, list_ordinals,
+    PageTable, StripeContents, Update, list_ordinals,
 };
 use crate::ordinal::{get_page_bit, list_masked_ordinals};
 use crate::pages::Pages;
@@ -62,7 +62,10 @@ pub(super) fn stage_long_history(pages: &mut Pages, ordinal: Ordinal) -> bool {
 pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, stripe_index: u32) {
     let (table, Storage { journal, io, .. }) = (&catalog.table, storage);
     let first_ordinal = stripe_index * STRIPE_PAGES;
-    let contents = std::array::from_fn(|offset| table.get_content(first_ordinal + offset as u32));
+    let mut contents = StripeContents::default();
+    for (content, ordinal) in contents.iter_mut().zip(list_ordinals(stripe_index)) {
+        *content = table.get_content(ordinal);
+    }
     let mut runs = ArrayVec::new();
     let runs = pack_runs(table, stripe_index, &mut runs);
     journal.append_stripe(stripe_index, table.get_page_id(first_ordinal), &contents, runs, io);
@@ -89,14 +92,17 @@ fn pack_runs<'a>(
     stripe_index: u32,
     runs: &'a mut ArrayVec<EncodedRun, { STRIPE_PAGES as usize }>,
 ) -> PackedRuns<'a> {
-    let candidates: ArrayVec<_, { STRIPE_PAGES as usize }> = list_ordinals(stripe_index)
-        .filter_map(|ordinal| Some((ordinal, find_packed_form(table, ordinal)?)))
-        .collect();
+    let mut candidates = ArrayVec::<_, { STRIPE_PAGES as usize }>::new();
+    for ordinal in list_ordinals(stripe_index) {
+        if let Some(run) = find_packed_form(table, ordinal) {
+            candidates.push((ordinal, run));
+        }
+    }
     // An older base could put the positions of a packed page out of range.
     let bases =
         candidates.iter().map(|(ordinal, run)| (table.is_active(*ordinal), run.oldest_pending));
     let (base, mut page_mask) = (bases.min().unwrap_or_default().1, 0);
-    for (ordinal, run) in candidates {
+    for &(ordinal, run) in &candidates {
         let Some(encoded_run) = run.encode(base) else {
             assert!(table.is_active(ordinal), "packed page {ordinal} cannot be encoded again");
             continue;
@@ -108,6 +114,7 @@ fn pack_runs<'a>(
 }
 
 /// Returns the run of a page that has no history, and no other pending record.
+#[inline(always)]
 fn find_packed_form(table: &PageTable, ordinal: Ordinal) -> Option<PackedRun> {
     let Some(page) = table.get_active(ordinal) else { return table.packed_pages.get_run(ordinal) };
     let ([], &[run]) = (&page.older_versions[..], &page.runs[..]) else { return None };

@@ -60,14 +60,11 @@ impl Buffer {
         &arena.memory[self.get_range()]
     }
 
-    /// Starts to load what an append writes, and what it copies if it moves a short buffer.
+    /// Starts to load what the append of a short record writes.
     #[inline]
     pub fn prefetch_end(self, arena: &Arena) {
-        let Range { start, end } = self.get_range();
-        for line_count in [-2, -1, 0, 1] {
-            let offset = end.saturating_add_signed(line_count * CACHE_LINE_BYTES as isize);
-            prefetch_line(arena.memory.as_ptr().wrapping_add(offset.max(start)));
-        }
+        let end = arena.memory.as_ptr().wrapping_add(self.get_range().end);
+        (0..3).for_each(|index| prefetch_line(end.wrapping_add(index * CACHE_LINE_BYTES)));
     }
 
     #[inline]

@@ -246,7 +246,7 @@ pub(crate) fn prefetch_reads(pages: &Pages, page_ids: impl IntoIterator<Item = P
 }
 
 /// Returns whether the read should share the page's replay, instead of doing its own.
-#[inline]
+#[inline(always)]
 fn is_behind_long_chain(pages: &Pages, plan: &Plan) -> bool {
     pages.catalog.table.get_active(plan.ordinal).is_some_and(|page| {
         let runs = plan.get_runs(page);

@@ -195,6 +195,7 @@ impl Replay {
         }
     }
 
+    #[inline(always)]
     pub fn complete_load(
         &mut self,
         pages: &mut Pages,
@@ -301,7 +302,7 @@ impl Replay {
         if ordinals.len() > 1 {
             pages.prefetch_pages(&ordinals);
         }
-        for ordinal in ordinals {
+        for &ordinal in &ordinals {
             // A shard that catches up does not take the pace of the ready ones.
             pages.counters.oldest_replays += u64::from(position > self.applied);
             self.start_task(pages, ordinal, ReplayCause::Age, None);
@@ -355,9 +356,11 @@ impl Replay {
         self.record_bytes -= task.state.get_record_bytes();
         if task.start_version(pages, ordinal, self.attempt_count) {
             self.record_bytes += task.state.get_record_bytes();
-            let oldest_pending = pages.catalog.table.activate_page(ordinal).oldest_pending;
-            let is_released = |read: &mut OpenRead| read.request.position < oldest_pending;
-            self.released_reads.extend(task.waiting_reads.extract_if(.., is_released));
+            if !task.waiting_reads.is_empty() {
+                let oldest_pending = pages.catalog.table.activate_page(ordinal).oldest_pending;
+                let is_released = |read: &mut OpenRead| read.request.position < oldest_pending;
+                self.released_reads.extend(task.waiting_reads.extract_if(.., is_released));
+            }
             if !task.state.is_waiting_for_disk() {
                 self.runnable_tasks[get_queue_index(task)].push_back(ordinal);
             }
@@ -365,7 +368,9 @@ impl Replay {
         }
         let task = self.tasks.remove(&ordinal).expect("the page has a task");
         self.task_counts[task.cause as usize] -= 1;
-        self.released_reads.extend(task.waiting_reads);
+        if !task.waiting_reads.is_empty() {
+            self.released_reads.extend(task.waiting_reads);
+        }
         task.state.recycle_buffer(pages);
         if let Some(page) = pages.catalog.table.get_active_mut(ordinal) {
             page.urgency = 0;

@@ -24,6 +24,7 @@ type PageList = ArrayVec<Ordinal, { STRIPE_PAGES as usize }>;
 
 /// Returns the pending pages of the page's stripe if that is dense, and otherwise the page with its
 /// neighbors. It is empty if the page has no pending records.
+#[inline(always)]
 pub(super) fn list_pages_to_replay(pages: &Pages, ordinal: Ordinal) -> PageList {
     let table = &pages.catalog.table;
     if table.get_pending_count(ordinal) >= MIN_DENSE_STRIPE_PAGES {

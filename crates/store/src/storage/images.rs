@@ -47,7 +47,7 @@ impl Stream {
     }
 
     /// Puts `image` at the start of `range`, with zeros around it. Returns its offset in the file.
-    #[inline]
+    #[inline(always)]
     fn append_image(&mut self, image: &[u8], range: Range<usize>, io: &mut IoQueue) -> u64 {
         let offset = get_slot_offset(self.slots.start) + range.start as u64;
         self.buffer[self.filled_bytes..range.start].fill(0);

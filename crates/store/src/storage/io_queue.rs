@@ -89,6 +89,7 @@ impl IoQueue {
     }
 
     /// Returns a buffer with arbitrary contents, with `byte_count` rounded up to whole blocks.
+    #[inline(always)]
     pub fn take_buffer(&mut self, byte_count: usize) -> AlignedBuffer {
         let block_count = byte_count.div_ceil(BLOCK_BYTES);
         let size_class = block_count.next_power_of_two().ilog2() as usize;
@@ -116,6 +117,7 @@ impl IoQueue {
         buffer
     }
 
+    #[inline(always)]
     pub fn recycle_buffer(&mut self, buffer: AlignedBuffer) {
         let capacity = buffer.get_capacity();
         if capacity.is_power_of_two()
@@ -156,6 +158,7 @@ impl IoQueue {
         self.new_loads.push(load);
     }
 
+    #[inline(always)]
     pub fn push_write(
         &mut self,
         purpose: IoPurpose,
@@ -189,9 +192,10 @@ impl IoQueue {
     }
 
     /// Returns the bytes from `offset` to the end of the unfinished write that includes it.
-    #[inline]
+    #[inline(always)]
     pub fn get_unwritten_bytes(&self, file: StoreFile, offset: u64) -> Option<&[u8]> {
         let writes = &self.shared_writes[file as usize];
+        writes.front().filter(|first| first.0 <= offset)?;
         let (start, buffer) =
             &writes[writes.partition_point(|write| write.0 <= offset).checked_sub(1)?];
         buffer.get((offset - start) as usize..).filter(|bytes| !bytes.is_empty())
@@ -226,6 +230,7 @@ impl IoQueue {
     }
 
     /// Accounts for a finished request, and returns its buffer.
+    #[inline(always)]
     pub fn finish_request(&mut self, tag: IoTag, buffer: IoBuffer) -> AlignedBuffer {
         if let IoPurpose::WriteShared { file, offset } = tag.purpose {
             remove_sorted(&mut self.shared_writes[file as usize], offset, |write| write.0);
@@ -251,6 +256,7 @@ impl IoQueue {
     }
 
     /// Returns the loads of a finished read. Its buffer starts with the block of the first.
+    #[inline(always)]
     pub fn take_loads(&mut self, group_id: LoadGroupId) -> SmallVec<[Load; 1]> {
         self.load_groups.remove(group_id).expect("a read completes once")
     }
@@ -296,6 +302,7 @@ impl IoQueue {
         self.new_loads = new_loads;
     }
 
+    #[inline(always)]
     fn push_request(
         &mut self,
         (purpose, kind): (IoPurpose, IoKind),
@@ -310,7 +317,7 @@ impl IoQueue {
 }
 
 /// Removes the item with `key` from `items`, which are sorted by `get_key`.
-#[inline]
+#[inline(always)]
 fn remove_sorted<T>(items: &mut VecDeque<T>, key: u64, get_key: impl Fn(&T) -> u64) {
     if items.pop_front_if(|item| get_key(item) == key).is_none() {
         items.remove(items.binary_search_by_key(&key, get_key).expect("a request completes once"));

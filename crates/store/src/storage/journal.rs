@@ -106,6 +106,27 @@ pub(crate) fn decode_stripe(body: &[u8; STRIPE_BODY_BYTES]) -> (PageId, StripeCo
     (PageId::from_bytes(page_id), contents)
 }
 
+/// Writes byte by byte, where [`postcard::to_slice`] would call `memcpy` for each integer.
+struct UpdateWriter<'a> {
+    output: &'a mut [u8],
+    length: usize,
+}
+
+impl postcard::ser_flavors::Flavor for UpdateWriter<'_> {
+    type Output = usize;
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        *self.output.get_mut(self.length).ok_or(postcard::Error::SerializeBufferFull)? = byte;
+        self.length += 1;
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.length)
+    }
+}
+
 pub(crate) struct Journal {
     pub space: SegmentAllocator,
     /// Where recovery starts.
@@ -183,8 +204,9 @@ impl Journal {
     }
 
     pub fn append_update(&mut self, update: &Update, io: &mut IoQueue) {
-        let output = self.reserve_bytes(MAX_UPDATE_BYTES, io);
-        self.filled_bytes += postcard::to_slice(update, output).expect("an update is short").len();
+        let writer = UpdateWriter { output: self.reserve_bytes(MAX_UPDATE_BYTES, io), length: 0 };
+        self.filled_bytes +=
+            postcard::serialize_with_flavor(update, writer).expect("an update is short");
     }
 
     /// Writes the open chunk, if it has an entry.
@@ -211,7 +233,9 @@ impl Journal {
         io: &mut IoQueue,
     ) {
         let body = self.append_body(tag, ordinal, size_of_val(&words), io);
-        body.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        for (field, word) in body.as_chunks_mut().0.iter_mut().zip(&words) {
+            *field = word.to_le_bytes();
+        }
     }
 
     #[inline(always)]

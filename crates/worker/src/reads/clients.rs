@@ -9,6 +9,7 @@ mod turns;
 use std::collections::VecDeque;
 use std::task::Waker;
 
+use arrayvec::ArrayVec;
 use bytes::BytesMut;
 use slotmap::SlotMap;
 use surgepage_format::{PAGE_SIZE, PageId};
@@ -229,6 +230,7 @@ impl ClientTable {
         })
     }
 
+    #[inline(always)]
     pub fn push_request(&mut self, client: ClientId, request: Request) {
         let state = &mut self.clients[client];
         state.queued_page_count += request.get_page_count();
@@ -259,6 +261,7 @@ impl ClientTable {
     }
 
     /// Updates the client's activity, and gives it a turn if it can use one.
+    #[inline(always)]
     pub fn schedule_client(&mut self, client: ClientId) {
         let Some(state) = self.clients.get_mut(client) else { return };
         if state.requests.is_empty() {
@@ -272,6 +275,7 @@ impl ClientTable {
         self.update_activity(client);
     }
 
+    #[inline(always)]
     fn update_activity(&mut self, client: ClientId) {
         let state = &mut self.clients[client];
         let is_active = !state.is_blocked && state.queued_page_count + state.started_page_count > 0;
@@ -281,13 +285,19 @@ impl ClientTable {
             .replace_part(std::mem::replace(&mut state.counted_load, load), load);
     }
 
-    /// Returns the pages of the waiting clients' next turns, roughly in order.
-    pub fn list_next_pages(&self) -> impl Iterator<Item = PageId> {
-        let clients = self.turns.list_clients();
-        clients.filter_map(|client| self.clients.get(client)).flat_map(|state| {
-            let page_ids = state.requests.iter().flat_map(Request::get_unstarted_pages);
-            page_ids.copied().take(PAGES_PER_TURN)
-        })
+    /// Fills `page_ids` with the pages that the waiting clients have queued, roughly in order.
+    #[inline]
+    pub fn list_next_pages<const N: usize>(&self, page_ids: &mut ArrayVec<PageId, N>) {
+        for client in self.turns.list_queues().into_iter().flatten() {
+            let Some(state) = self.clients.get(*client) else { continue };
+            for request in &state.requests {
+                for page_id in request.get_unstarted_pages() {
+                    if page_ids.try_push(*page_id).is_err() {
+                        return;
+                    }
+                }
+            }
+        }
     }
 
     /// The smallest windows of thousands of clients exceed the reply memory. So turns wait once
@@ -303,6 +313,7 @@ impl ClientTable {
     }
 
     /// Returns the next client, and how many pages it may start.
+    #[inline(always)]
     pub fn start_turn(&mut self, total_started_count: usize) -> Option<(ClientId, usize)> {
         loop {
             let client = self.pop_next_client(total_started_count)?;

@@ -17,8 +17,8 @@ mod waiting;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use smallvec::SmallVec;
-use surgepage_format::{PageId, Position, RecordFormat};
+use arrayvec::ArrayVec;
+use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
@@ -273,11 +273,11 @@ impl ReadQueue {
     /// Prefetches the next batch of pages once the previous one has started. A lone page gains nothing.
     fn prefetch_next_pages(&mut self, store: &Store) {
         if self.prefetched_count == 0 {
-            let page_ids: SmallVec<[PageId; MAX_PREFETCHED_PAGES]> =
-                self.clients.list_next_pages().take(MAX_PREFETCHED_PAGES).collect();
+            let mut page_ids = ArrayVec::<_, MAX_PREFETCHED_PAGES>::new();
+            self.clients.list_next_pages(&mut page_ids);
             self.prefetched_count = page_ids.len();
             if page_ids.len() > 1 {
-                store.prefetch_reads(page_ids);
+                store.prefetch_reads(page_ids.iter().copied());
             }
         }
     }

@@ -58,7 +58,10 @@ impl Request {
     #[inline]
     pub fn for_pages(id: u64, message: &GetPages, kind: ReadKind, now: Instant) -> Self {
         let GetPages { position, epoch, page_ids, .. } = *message;
-        let page_ids = page_ids.iter().map(PageId::from_bytes).collect();
+        let page_ids = match page_ids {
+            [page_id] => SmallVec::from_buf([PageId::from_bytes(page_id)]),
+            _ => page_ids.iter().map(PageId::from_bytes).collect(),
+        };
         let target = Target::Pages { page_ids, started_count: 0, kind };
         Self::new(id, position, epoch, target, now)
     }

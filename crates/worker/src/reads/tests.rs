@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "any start time will do")]
 
 use bytes::BytesMut;
+use surgepage_format::PageId;
 use surgepage_format::native::NativeFormat;
 use surgepage_protocol::lineage::ANY_EPOCH;
 

@@ -121,11 +121,10 @@ impl TurnQueue {
         self.classes[class as usize].first_turns.len()
     }
 
-    /// Lists the waiting clients, roughly in order.
-    pub fn list_clients(&self) -> impl Iterator<Item = ClientId> {
-        self.classes
-            .iter()
-            .flat_map(|turns| turns.first_turns.iter().chain(&turns.backlog_turns))
-            .copied()
+    /// Returns the queues of waiting clients, roughly in order.
+    #[inline]
+    pub fn list_queues(&self) -> [&VecDeque<ClientId>; 4] {
+        let [established, new] = &self.classes;
+        [&established.first_turns, &established.backlog_turns, &new.first_turns, &new.backlog_turns]
     }
 }
