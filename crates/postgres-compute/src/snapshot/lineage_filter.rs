@@ -134,12 +134,16 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
-    use crate::snapshot::store::SnapshotName;
+    use crate::snapshot::store::{SnapshotName, format_name};
+    use crate::snapshot::unnamed_manifests::TAKEOVER_DIRECTORY;
     use crate::snapshot::user_file_history::HistoryEntry;
-    use crate::snapshot::{FileSet, PrimaryId, Snapshot, StateVersion};
+    use crate::snapshot::{Contents, FileSet, PrimaryId, Snapshot, StateVersion};
 
     /// The survivor had unsaved WAL of term 1 from 100 to 150, which term 2 had replaced elsewhere.
     const RECOVERED_TERMS: [(u64, u64, u64); 2] = [(10, 7, 1), (150, 8, 9)];
+
+    const IDENTITY: WalIdentity =
+        WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 };
 
     fn create_lineage(terms: &[(u64, u64, u64)]) -> Lineage {
         let mut lineage = Lineage::default();
@@ -158,6 +162,11 @@ mod tests {
 
     impl Fixture {
         async fn create() -> anyhow::Result<Self> {
+            Self::create_with_owner(&RECOVERED_TERMS[..1]).await
+        }
+
+        /// A first owner with several epochs is what an upgrade makes of a recovery of release 0.2.0.
+        async fn create_with_owner(terms: &[(u64, u64, u64)]) -> anyhow::Result<Self> {
             let directory = tempfile::tempdir()?;
             let replica =
                 serde_json::json!({"id": 0, "address": "127.13.0.1:1", "data_directory": "a"});
@@ -175,7 +184,7 @@ mod tests {
             Archive::open_or_create(&config).await?;
             let fixture =
                 Self { store: MetadataStore::open(&config).await?, _directory: directory, config };
-            fixture.change_owner(&RECOVERED_TERMS[..1]).await?;
+            fixture.change_owner(terms).await?;
             fixture.store_manifests(10, None).await?;
             Ok(fixture)
         }
@@ -187,24 +196,44 @@ mod tests {
 
         /// Stores a snapshot that names no primary, and an entry, at `position`.
         async fn store_manifests(&self, position: u64, origin: Option<(u64, u64)>) -> Result<()> {
+            self.store_manifests_of(None, position, origin).await
+        }
+
+        /// Like [`Self::store_manifests`], for the primary with the id `writer`.
+        async fn store_manifests_of(
+            &self,
+            writer: Option<u64>,
+            position: u64,
+            origin: Option<(u64, u64)>,
+        ) -> Result<()> {
             let origin =
                 origin.map(|(epoch, term)| Origin { epoch: Epoch(epoch), term: Term(term) });
             let position = Position(position);
+            let primary = PrimaryId { generation: 0, writer: writer.unwrap_or(1) };
+            let version = StateVersion { primary, sequence: position.0 };
             let snapshot = Snapshot {
-                identity: WalIdentity { system_id: 5, timeline: 1, segment_bytes: 16 << 20 },
+                identity: IDENTITY,
                 redo_start: position,
                 wal_headers: Vec::new(),
                 files: FileSet::new(),
                 user_files: FileSet::new(),
-                state_version: None,
+                state_version: writer.map(|_| version),
                 shutdown: None,
             };
             let name = SnapshotName::new(&snapshot, position, origin).to_object_name();
             self.store.store_manifest(&name, snapshot).await?;
-            let version =
-                StateVersion { primary: PrimaryId { generation: 0, writer: 1 }, sequence: 0 };
             let name = HistoryEntry { position, version, origin }.to_object_name();
-            self.store.store_manifest(&name, FileSet::new()).await
+            let files = FileSet::from([(position.to_string(), Contents::Directory)]);
+            self.store.store_manifest(&name, files).await
+        }
+
+        /// Returns the positions of the snapshot and of the entry that a restore at `position` uses.
+        async fn find_restored_positions(&self, position: u64) -> Result<(u64, u64)> {
+            let mut snapshot = self.store.load_snapshot(Position(position)).await?;
+            snapshot.state_version = None;
+            self.store.update_user_files(&mut snapshot, Position(position)).await?;
+            let entry_position = snapshot.user_files.into_keys().next().unwrap();
+            Ok((snapshot.redo_start.0, entry_position.parse().unwrap()))
         }
 
         /// Checks the positions of the manifests from which a start or a restore chooses.
@@ -252,6 +281,38 @@ mod tests {
         fixture.store.delete_objects(fixture.store.list_lost_manifests().await?).await?;
         // Two manifests for each position that remains, each with two copies.
         assert_eq!(fixture.store.get_archive().await?.list_objects("postgres").await?.len(), 8);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn late_manifests_of_a_recovery_before_the_upgrade_are_skipped_and_deleted()
+    -> anyhow::Result<()> {
+        let fixture = Fixture::create_with_owner(&RECOVERED_TERMS).await?;
+        // Primary 2 took over at 150, and the WAL of primary 1 after that is lost.
+        for (writer, position) in [(1, 100), (2, 150), (1, 170), (2, 200)] {
+            fixture.store_manifests_of(Some(writer), position, None).await?;
+        }
+        for (position, expected) in [(149, 100), (199, 150), (200, 200)] {
+            assert_eq!(fixture.find_restored_positions(position).await?, (expected, expected));
+        }
+        fixture.store.delete_unneeded_objects(&mut Default::default(), None, IDENTITY).await?;
+        Ok(fixture.assert_positions(&[10, 100, 150, 200]).await?)
+    }
+
+    #[tokio::test]
+    async fn manifests_of_wal_that_a_recovery_before_the_upgrade_replaced_are_skipped()
+    -> anyhow::Result<()> {
+        let kept_terms = [(10, 7, 1), (100, 7, 2), (150, 8, 9)];
+        for (terms, expected) in [(&RECOVERED_TERMS[..], 100), (&kept_terms, 120)] {
+            let fixture = Fixture::create_with_owner(terms).await?;
+            for (writer, position) in [(1, 100), (2, 120)] {
+                fixture.store_manifests_of(Some(writer), position, None).await?;
+            }
+            // Primary 2 took over at 100, in term 2 of epoch 7.
+            let name = format_name(TAKEOVER_DIRECTORY, &[0, 2, 100, 7, 2]);
+            fixture.store.store_copies(&name, Default::default()).await?;
+            assert_eq!(fixture.find_restored_positions(150).await?, (expected, expected));
+        }
         Ok(())
     }
 

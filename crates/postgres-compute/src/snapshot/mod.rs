@@ -23,6 +23,7 @@ mod shutdown;
 mod store;
 mod stream_state;
 mod timeline;
+mod unnamed_manifests;
 mod upload;
 mod user_file_history;
 mod version_1;

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_format::Position;
 use surgepage_postgres::WalIdentity;
 
-use super::durable_state::PrimaryId;
+use super::durable_state::{PrimaryId, StateVersion};
 use super::file_set::{CONCURRENT_PIECE_COUNT, ChunkId, FileSet, list_chunks};
 use super::objects::{CHUNK_DIRECTORY, Manifest, format_chunk_name};
 use super::store::{FREE_SPACE_NAME, SnapshotName, is_damage};
@@ -26,10 +26,13 @@ const RECENT_SNAPSHOT_COUNT: usize = 16;
 #[derive(Default)]
 pub struct ChunkReferences(BTreeMap<String, ManifestSummary>);
 
+#[derive(Default)]
 struct ManifestSummary {
     chunks: Vec<ChunkId>,
     /// Whether it is a snapshot of a stock server, which has files that no WAL reproduces.
     is_from_stock_server: bool,
+    /// The `state_version` of a snapshot.
+    state_version: Option<StateVersion>,
 }
 
 /// The chunks that a primary's durable state needs.
@@ -64,6 +67,16 @@ impl MetadataStore {
         if list_manifests().await? != (names.clone(), entries.clone()) {
             refuse!("two listings of the metadata snapshots differ");
         }
+
+        let history = self.load_takeover_history(entries.clone()).await?;
+        let lost_names = Vec::from_iter(names.extract_if(.., |name| {
+            references.0.get(&name.to_object_name()).is_some_and(|summary| {
+                history.is_manifest_lost(name.consistent, name.origin, summary.state_version)
+            })
+        }));
+        let lost_entries =
+            Vec::from_iter(entries.extract_if(.., |entry| history.is_entry_lost(entry)));
+        let lost_objects = Vec::from_iter(list_object_names(&lost_names, &lost_entries));
 
         let is_readable = |name: &SnapshotName| references.0.contains_key(&name.to_object_name());
         let mut readable_names: Vec<_> = names.iter().copied().filter(is_readable).collect();
@@ -116,7 +129,11 @@ impl MetadataStore {
         if let Some(ProtectedChunks { primary, .. }) = protected {
             self.check_primary(primary).await?;
         }
-        references.0.retain(|name, _| !unneeded_objects.contains(name));
+        references
+            .0
+            .retain(|name, _| !unneeded_objects.contains(name) && !lost_objects.contains(name));
+        // An expired entry can be the only proof that these are lost.
+        self.delete_objects(lost_objects).await?;
         self.delete_objects(unneeded_objects).await?;
         self.delete_objects(unneeded_chunks).await?;
         Ok(identity.get_segment_start(oldest_redo_start))
@@ -150,7 +167,9 @@ impl MetadataStore {
                     !self.is_compute_snapshot(&snapshot) && snapshot.find_repair_start().is_none();
                 snapshot.shutdown.take_if(|_| !is_from_stock_server);
                 let chunks = snapshot.list_file_sets().into_iter().flat_map(list_chunks).collect();
-                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server });
+                let state_version = snapshot.state_version;
+                let summary = ManifestSummary { chunks, is_from_stock_server, state_version };
+                references.0.insert(name, summary);
             }
         }
         for name in entries.iter().copied().map(HistoryEntry::to_object_name) {
@@ -158,7 +177,7 @@ impl MetadataStore {
                 && let Some(files) = self.load_undamaged_manifest::<FileSet>(&name).await?
             {
                 let chunks = list_chunks(&files).collect();
-                references.0.insert(name, ManifestSummary { chunks, is_from_stock_server: false });
+                references.0.insert(name, ManifestSummary { chunks, ..Default::default() });
             }
         }
         Ok(())

@@ -211,8 +211,16 @@ impl MetadataStore {
         let mut first_damage = None;
         for name in names[..usable_count].iter().rev() {
             let manifest = self.load_manifest(&name.to_object_name()).await;
-            let result = self.use_snapshot(manifest, data_directory).await;
-            match result {
+            if let Ok(Some(Snapshot { state_version: version @ Some(_), .. })) = manifest
+                && name.origin.is_none()
+            {
+                let history =
+                    self.load_takeover_history(self.list_history_entries().await?).await?;
+                if history.is_manifest_lost(name.consistent, name.origin, version) {
+                    continue;
+                }
+            }
+            match self.use_snapshot(manifest, data_directory).await {
                 Ok(Some(snapshot)) => return Ok(snapshot),
                 Ok(None) if self.list_snapshots().await?.contains(name) => {
                     return Err(self.create_missing_error(&name.to_object_name()));

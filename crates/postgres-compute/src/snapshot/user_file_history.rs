@@ -45,7 +45,9 @@ impl MetadataStore {
         snapshot: &mut Snapshot,
         position: Position,
     ) -> Result<()> {
-        let entries = self.list_history_entries().await?;
+        let mut entries = self.list_history_entries().await?;
+        let history = self.load_takeover_history(entries.clone()).await?;
+        entries.retain(|entry| !history.is_entry_lost(entry));
         if let Some(entry) = entries.into_iter().rfind(|entry| entry.position <= position)
             && Some(entry.version) > snapshot.state_version
         {

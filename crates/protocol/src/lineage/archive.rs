@@ -52,6 +52,11 @@ impl ArchiveLineage {
         self.recoveries.iter().any(|recovery| recovery.has_ended_epoch(epoch))
     }
 
+    /// Returns the log's lineage after the last forced recovery, if there has been one.
+    pub fn find_recovered_log(&self) -> Option<&Lineage> {
+        self.recoveries.last().map(|recovery| &recovery.lineage)
+    }
+
     /// Stands in for a missing owner of release 0.2.0, before [`Self::advance`]. An epoch uploads only
     /// as the owner, so that of `verified_end`, up to which the archive equals `log`, has been one.
     pub fn infer_missing_owner(&mut self, log: &Lineage, verified_end: Position) {

@@ -1,0 +1,74 @@
+//! Finds the manifests without an origin whose WAL a forced recovery of release 0.2.0 has lost.
+//!
+//! The archive's owner has no record of such a recovery, so the lineage filter passes them. Recovery
+//! from such a snapshot would lack its checkpoint record, or see lost transactions as committed.
+
+use surgepage_format::Position;
+use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::{Epoch, Term};
+
+use super::user_file_history::HistoryEntry;
+use super::{MetadataStore, StateVersion};
+use crate::error::Result;
+
+/// Release 0.2.0 stored an empty `GENERATION-WRITER-POSITION-EPOCH-TERM` here for each takeover.
+pub(super) const TAKEOVER_DIRECTORY: &str = "takeovers";
+
+/// Where each primary took over.
+pub(super) struct TakeoverHistory {
+    /// A primary records one at the end of the log before it writes WAL.
+    entries: Vec<HistoryEntry>,
+    /// The log's end at each takeover of release 0.2.0, and its leader then.
+    leaders: Vec<(Position, Origin)>,
+    lineage: Lineage,
+}
+
+impl TakeoverHistory {
+    /// Returns whether the manifest that the state `version` has stored for `position`, under a name
+    /// with `origin`, describes lost WAL.
+    pub fn is_manifest_lost(
+        &self,
+        position: Position,
+        origin: Option<Origin>,
+        version: Option<StateVersion>,
+    ) -> bool {
+        // A stock server has no state, and can continue after a takeover that has written no WAL.
+        let (None, Some(StateVersion { primary, .. })) = (origin, version) else { return false };
+        let is_earlier_successor =
+            |entry: &HistoryEntry| entry.position < position && entry.version.primary > primary;
+        // The surviving replica had unsaved entries, which the takeover's leader had replaced.
+        let has_replaced_wal = |(start, leader): &(Position, Origin)| {
+            *start < position
+                && (self.lineage.find_origin(position))
+                    .is_some_and(|kept| kept.epoch == leader.epoch && kept.term < leader.term)
+        };
+        self.entries.iter().any(is_earlier_successor) || self.leaders.iter().any(has_replaced_wal)
+    }
+
+    pub fn is_entry_lost(&self, entry: &HistoryEntry) -> bool {
+        self.is_manifest_lost(entry.position, entry.origin, Some(entry.version))
+    }
+}
+
+impl MetadataStore {
+    /// `entries` are the result of [`Self::list_history_entries`].
+    pub(super) async fn load_takeover_history(
+        &self,
+        entries: Vec<HistoryEntry>,
+    ) -> Result<TakeoverHistory> {
+        let lineage = match &self.log {
+            Some(log) => log.initial_lineage.clone(),
+            None => {
+                let owner = self.get_archive().await?.get_lineage().await?;
+                owner.find_recovered_log().cloned().unwrap_or_default()
+            }
+        };
+        let mut leaders = Vec::new();
+        if lineage.get_epoch() != lineage.get_first_epoch() {
+            for [_, _, log_end, epoch, term] in self.list_names(TAKEOVER_DIRECTORY).await? {
+                leaders.push((Position(log_end), Origin { epoch: Epoch(epoch), term: Term(term) }));
+            }
+        }
+        Ok(TakeoverHistory { entries, leaders, lineage })
+    }
+}
