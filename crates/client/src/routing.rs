@@ -227,12 +227,10 @@ impl Router {
         self.is_outdated(&self.read_state(), epoch, version)
     }
 
-    /// Versions start again with a log that starts from empty disks.
     fn is_outdated(&self, state: &RouterState, epoch: Epoch, version: u64) -> bool {
         let current_epoch = self.log_service.knowledge.epoch.get_epoch();
-        state.routes.as_ref().is_none_or(|routes| {
-            (routes.epoch == current_epoch, routes.version) < (epoch == current_epoch, version)
-        })
+        let id = ShardMapId { version, epoch };
+        state.routes.as_ref().is_none_or(|routes| id.supersedes(routes.get_id(), current_epoch))
     }
 
     /// Starts a refresh, unless one is running or ended less than `max_age` ago.

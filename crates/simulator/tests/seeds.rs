@@ -33,6 +33,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
         "intervals copied from a peer",
         "page loaded from the archive",
         "shard map proposed",
+        "shard map version reused after a recovery",
         "load deferred",
         "loading shard behind the applied position",
         "forced recovery",

@@ -15,6 +15,15 @@ pub struct ShardMapId {
     pub epoch: Epoch,
 }
 
+impl ShardMapId {
+    /// Returns whether a client in `current_epoch` replaces its `cached` map with this one. A new
+    /// epoch may continue from a lower version than the lost log had reached.
+    pub fn supersedes(self, cached: Self, current_epoch: Epoch) -> bool {
+        let rank = |id: Self| (id.epoch == current_epoch, id.version);
+        rank(self) > rank(cached)
+    }
+}
+
 /// The changes that turn the map `base` into the map `target`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMapDelta {
@@ -89,5 +98,20 @@ impl ShardMap {
             *map.shards.get_mut(index as usize).ok_or_else(create_error)? = copies;
         }
         Ok(map)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn map_of_the_current_epoch_supersedes_every_version_of_a_lost_log() {
+        let create_id = |epoch, version| ShardMapId { version, epoch: Epoch(epoch) };
+        for version in 5..=7 {
+            let (current, lost) = (create_id(1, version), create_id(2, 6));
+            assert!(current.supersedes(lost, Epoch(1)) && !lost.supersedes(current, Epoch(1)));
+            assert_eq!(current.supersedes(create_id(1, 6), Epoch(1)), version > 6);
+        }
     }
 }

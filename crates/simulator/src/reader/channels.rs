@@ -12,7 +12,7 @@ use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::GetPages;
-use surgepage_protocol::shard::ShardMap;
+use surgepage_protocol::shard::{ShardMap, ShardMapId};
 use surgepage_protocol::{DecodeError, Epoch, ServerId, WorkerId};
 
 use crate::world::{Address, Socket, World};
@@ -133,7 +133,7 @@ pub struct RoundContext<'a> {
     pub channels: &'a mut Channels,
     pub world: &'a mut World,
     pub map: &'a ShardMap,
-    pub newest_map_version: u64,
+    pub newest_map_id: ShardMapId,
     pub target: ReadTarget,
 }
 
@@ -163,7 +163,7 @@ impl RoundIo for RoundContext<'_> {
     }
 
     fn has_newer_map(&self) -> bool {
-        self.newest_map_version != self.map.version
+        self.newest_map_id != self.map.get_id()
     }
 
     fn send_request(

@@ -86,10 +86,8 @@ impl SimulatedReader {
         if environment.world.now >= self.next_read_time {
             self.next_read_time = environment.world.now
                 + Duration::from_micros(environment.world.random.u64(..20_000));
-            if (std::mem::take(&mut self.channels.needs_map_refresh) || self.map.version == 0)
-                && let Some(map) = environment.fetch_newer_map(Address::Reader, self.map.version)
-            {
-                self.map = map;
+            if std::mem::take(&mut self.channels.needs_map_refresh) || self.map.version == 0 {
+                self.refresh_map(environment);
             }
             self.start_random_read(environment);
         }
@@ -102,6 +100,18 @@ impl SimulatedReader {
         let timer = timers.min().map_or(Duration::MAX, |time| world.convert_clock_time(time, 1.0));
         world.set_timer(Address::Reader, timer.min(self.next_read_time));
         self.reads = reads;
+    }
+
+    fn refresh_map(&mut self, environment: &mut Environment) {
+        let epoch = environment.log.epoch.unwrap_or(self.map.epoch);
+        if let Some(map) = environment.fetch_newer_map(Address::Reader, 0)
+            && map.get_id().supersedes(self.map.get_id(), epoch)
+        {
+            if map.version <= self.map.version {
+                environment.world.count_occurrence("shard map version reused after a recovery");
+            }
+            self.map = map;
+        }
     }
 
     /// Reads at the newest position, around the horizon, in between, or past the saved log.
@@ -215,7 +225,7 @@ impl SimulatedReader {
             channels: &mut self.channels,
             world,
             map: &map,
-            newest_map_version: self.map.version,
+            newest_map_id: self.map.get_id(),
             target,
         };
         let (round, _) = read.round.get_or_insert_with(|| {
