@@ -69,6 +69,11 @@ def test_new_archive_gets_log_after_the_loss_of_the_only_replica_with_its_start(
             "log replicas 0 and 1 use the new archive",
             lambda: all((find_archive_status(index) or {}).get("archive_id") for index in (0, 1)),
         )
+        end = cluster.append_batch(Batch().write((1, 0), 0, b"y"))
+        wait_until(
+            "the new archive has the log",
+            lambda: (find_archive_status(0) or {}).get("archived", 0) >= end,
+        )
 
 
 def test_server_without_the_log_serves_no_record_that_older_log_disks_have_lost() -> None:

@@ -20,12 +20,14 @@ struct Nodes {
 type RunScenario = fn(&Nodes) -> Result<()>;
 
 /// Each rule, a scenario that needs it, and the error without it.
-const SCENARIOS: [(&str, RunScenario, &str); 6] = [
+const SCENARIOS: [(&str, RunScenario, &str); 8] = [
     ("WrittenPage", read_page_after_write, "returned \"1\""),
     ("ReplayedPage,SkippedRun", read_page_after_skipped_record, "returned \"1\""),
     ("ReplayedPage,SkippedRun", scan_index_after_skipped_deletion, "returned \"1000\""),
     ("SkippedRun", read_pages_after_skipped_run, "expected \"400\""),
     ("ReplayedPage", read_pages_after_skipped_run, "expected \"400\""),
+    ("SkippedRun", scan_indexes_after_skipped_run, "expected \"48\""),
+    ("ReplayedPage", scan_indexes_after_skipped_run, "expected \"48\""),
     ("FileExtension", scan_table_after_truncation_and_growth, "expected \"0\""),
 ];
 
@@ -53,10 +55,13 @@ impl Nodes {
     }
 }
 
-/// Checks the result of `query` when no page of the table `t` is in shared buffers, before or after.
+/// Checks the result of `query` when no page of the table `t` or of its partitions is in shared
+/// buffers, before or after.
 fn check_without_buffers(session: &mut Session, query: &str, expected: &str) -> Result<()> {
-    const EVICTION: &str = "do $$ begin
-        while (pg_buffercache_evict_relation('t')).buffers_skipped > 0 loop end loop; end $$";
+    const EVICTION: &str = "do $$ declare id oid; begin
+        for id in select oid from pg_class where relname ~ '^t[0-9]*$' and relkind = 'r' loop
+            while (pg_buffercache_evict_relation(id)).buffers_skipped > 0 loop end loop;
+        end loop; end $$";
     session.check_rows(&format!("{EVICTION}; {query}; {EVICTION}"), expected)
 }
 
@@ -142,6 +147,23 @@ fn scan_index_after_skipped_deletion(nodes: &Nodes) -> Result<()> {
     check_without_buffers(session, "select count(n) from t", "1000")?;
     nodes.run_and_replay("delete from t where n > 10")?;
     check_without_buffers(session, "select count(n) from t", "10")
+}
+
+/// Each visibility map page gets one record, so the library and PostgreSQL each decode the only
+/// record that clears some page's bit.
+fn scan_indexes_after_skipped_run(nodes: &Nodes) -> Result<()> {
+    let session = &mut Session::connect(&nodes.read_node.endpoint)?;
+    session.run_sql("set enable_seqscan = off; set enable_bitmapscan = off")?;
+    let partitions = String::from_iter(
+        (1..=24).map(|id| format!("create table t{id} partition of t for values in ({id});")),
+    );
+    nodes.run_and_replay(&format!(
+        "create table t (id int, n int, filler text) partition by list (id); {partitions}
+         insert into t select generate_series(1, 24), 1; create index on t (n); vacuum t"
+    ))?;
+    check_without_buffers(session, "select sum(n) from t", "24")?;
+    nodes.run_and_replay("update t set n = 2, filler = repeat('x', 1800)")?;
+    check_without_buffers(session, "select sum(n) from t", "48")
 }
 
 /// The truncation drops dirty buffers, and `COPY` adds more pages than it fills.

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use surgepage_archive::Archive;
 use surgepage_client::{PageId, Position};
 use surgepage_local_cluster::{ClusterLayout, NodeId};
 
@@ -134,6 +135,57 @@ async fn copy_takes_the_archive_only_in_a_new_epoch_after_the_old_replicas_have_
     let writer = original.connect().open_writer().await.unwrap();
     let end = writer.append(encode_write(PageId::new(1, 0), 0, b"x")).await.unwrap().end;
     wait_until_archived(&original.connect(), end).await;
+}
+
+#[tokio::test]
+async fn forked_copy_reads_its_own_pages_and_takes_no_archive_behind_its_trimmed_log() {
+    let (original, mut history) = start_with_history(50_000).await;
+    let mut copy = create_twin(&original);
+    copy_data_directories(&original, &copy);
+    let mark_directory = copy.directory.path().to_owned();
+    copy.update_config(|config| {
+        config.archive.as_mut().unwrap().url += "-copy";
+        config.mark_directory = Some(mark_directory);
+    })
+    .unwrap();
+    copy.start_all().unwrap();
+    let accept_loss = format!("--accept-loss-after={}", history.end);
+    let statements = ["--old-replicas-are-stopped", "--old-page-servers-are-stopped"];
+    let recovery = [&["log", "force-recover", &accept_loss][..], &statements].concat();
+    for arguments in [&["archive", "create"][..], &recovery] {
+        wait_until(&arguments.join(" "), async || {
+            (copy.run_command(arguments).exit_code == Some(0)).then_some(())
+        })
+        .await;
+    }
+    copy.run_command(&["servers", "add", "0", "1"]).expect_success();
+
+    // Both logs continue from the same position.
+    original.start_and_wait().await;
+    let writer = original.connect().open_writer().await.unwrap();
+    let batch = encode_write(PageId::new(1, 0), 0, b"original");
+    let archived_end = writer.append(batch).await.unwrap().end;
+    wait_until_archived(&original.connect(), archived_end).await;
+    let client = copy.connect();
+    history.append_records(&client.open_writer().await.unwrap(), 70 << 20).await;
+    history.assert_pages_match(&client, history.end).await;
+    original.kill_all();
+    wait_for_replicas(&client, "every replica has trimmed", |replica| {
+        replica.trimmed > archived_end
+    })
+    .await;
+
+    let archive = Archive::open(original.get_config()).await.unwrap();
+    let owner_epoch = archive.read_owner_epoch().await.unwrap();
+    copy.kill_all();
+    copy.update_config(|config| config.archive.clone_from(&original.get_config().archive)).unwrap();
+    copy.start_all().unwrap();
+    wait_for_replicas(&client, "every replica refuses the archive", |replica| {
+        replica.problems.iter().any(|problem| problem.cause.contains("has lost objects"))
+    })
+    .await;
+    assert_eq!(archive.read_owner_epoch().await.unwrap(), owner_epoch);
+    assert_eq!(archive.find_last_segment_end().await.unwrap(), archived_end);
 }
 
 #[tokio::test]

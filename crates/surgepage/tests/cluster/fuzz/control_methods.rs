@@ -147,10 +147,15 @@ async fn send_calls(cluster: &TestCluster, client: &Client, calls: &[String]) {
     }
 }
 
-/// Sends the mutations of every method that needs one of `roles`. It returns those that move a
-/// replica instead, because the log may rightly have no leader after them.
-async fn send_mutations(cluster: &TestCluster, roles: &[Role], random: &mut Rng) -> Vec<String> {
-    let (client, mut move_calls) = (cluster.connect(), Vec::new());
+/// Sends the mutations of every method that needs one of `roles` to the leader and to a worker,
+/// except those that move a replica, because the log may rightly have no leader after them.
+/// Returns those, and then the others.
+async fn send_mutations(
+    cluster: &TestCluster,
+    roles: &[Role],
+    random: &mut Rng,
+) -> [Vec<String>; 2] {
+    let (client, mut move_calls, mut sent_calls) = (cluster.connect(), Vec::new(), Vec::new());
     let map = client.get_shard_map().await.unwrap();
     let mut methods: Vec<_> =
         list_methods().filter(|access| roles.contains(&access.1)).map(|access| access.0).collect();
@@ -167,10 +172,12 @@ async fn send_mutations(cluster: &TestCluster, roles: &[Role], random: &mut Rng)
         let encode_call = |params| json!({"method": method, "params": params}).to_string();
         let moves = mutations.extract_if(.., |params| moves_existing_replica(method, params));
         move_calls.extend(moves.map(encode_call));
-        send_calls(cluster, &client, &Vec::from_iter(mutations.into_iter().map(encode_call))).await;
+        let calls = Vec::from_iter(mutations.into_iter().map(encode_call));
+        send_calls(cluster, &client, &calls).await;
         assert_no_panic(cluster, method);
+        sent_calls.extend(calls);
     }
-    move_calls
+    [move_calls, sent_calls]
 }
 
 async fn start_cluster() -> TestCluster {
@@ -194,11 +201,14 @@ async fn no_control_request_crashes_a_node() {
         history.assert_copy_matches(&client, end, history.end).await;
 
         // These roles may stop the service, but not crash a node.
-        let move_calls = send_mutations(&cluster, &[Role::Node, Role::Admin], &mut random).await;
+        let [move_calls, other_calls] =
+            send_mutations(&cluster, &[Role::Node, Role::Admin], &mut random).await;
         assert!(!move_calls.is_empty());
-        // After the other methods, the first cluster may refuse every move.
-        for cluster in [cluster, start_cluster().await] {
-            send_calls(&cluster, &cluster.connect(), &move_calls).await;
+        // After the other methods, the first cluster may refuse every move. In a new one, those
+        // methods follow the moves, on the replica that led before them.
+        for (cluster, later_calls) in [(cluster, vec![]), (start_cluster().await, other_calls)] {
+            let calls = [move_calls.clone(), later_calls].concat();
+            send_calls(&cluster, &cluster.connect(), &calls).await;
             sleep(Duration::from_millis(500)).await;
             assert_no_panic(&cluster, format_args!("seed {seed}"));
             cluster.check_processes().unwrap();
