@@ -107,6 +107,19 @@ fn find_builder_index(server: &Server) -> Option<(usize, usize)> {
     Some((builders.iter().position(|entry| entry.id == server.own_config.id)?, builders.len()))
 }
 
+/// Returns the position that every worker with a ready shard has indexed. A job for later log would
+/// count on free memory that those workers are about to take.
+async fn find_indexed_end(server: &Server) -> Position {
+    let mut end = Position::MAX;
+    for worker in &server.workers {
+        let status = worker.get_status().await;
+        if status.ready_shard_count > 0 {
+            end = end.min(status.received);
+        }
+    }
+    end
+}
+
 impl Indexer {
     async fn run(mut self) {
         loop {
@@ -157,6 +170,7 @@ impl Indexer {
         let incomplete_run_delay =
             (config.upload_interval.saturating_mul(UPLOADS_PER_INCOMPLETE_RUN))
                 .min(MAX_INCOMPLETE_RUN_DELAY);
+        let indexed_end = find_indexed_end(&server).await;
         let mut is_complete = plan.superseded_runs.is_empty();
         for index in 0..INDEX_LEVEL_COUNT {
             let rank = (own_index + builder_count - index % builder_count) % builder_count;
@@ -168,6 +182,7 @@ impl Indexer {
             let level = &mut self.levels[index];
             level.observe_plan(&plan, &ranges, is_throttled, now);
             let mut ranges = level.select_ranges(ranges, rank as u32, incomplete_run_delay, now);
+            ranges.retain(|range| range.end <= indexed_end);
             ranges.truncate(if index == 0 { MAX_RUNS_PER_JOB } else { 1 });
             if !ranges.is_empty() {
                 level.start_job();

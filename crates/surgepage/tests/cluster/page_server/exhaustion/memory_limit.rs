@@ -1,5 +1,6 @@
 //! Valid input whose index or history is larger than `memory_limit`.
 
+use surgepage_archive::Archive;
 use surgepage_client::FileId;
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::shard::{ServerEntry, ShardId};
@@ -54,6 +55,25 @@ async fn batch_whose_history_exceeds_the_memory_limit_is_indexed_as_it_expires()
     scenario.append_batch(&encode_temporary_files(420_000)).await;
     scenario.assert_log_is_indexed_within_limit().await;
     scenario.assert_full_service(1 << 20).await;
+}
+
+#[tokio::test]
+async fn index_of_the_archive_takes_no_memory_that_a_large_batch_needs() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        config.page_servers.iter_mut().for_each(|server| server.memory_limit = ByteSize::mib(160));
+        config.history = LONG_HISTORY;
+        config.archive.as_mut().unwrap().upload_interval = Duration::from_secs(1);
+    });
+    let mut scenario = Scenario::connect(cluster.await).await;
+    scenario.append_batch(&encode_temporary_files(420_000)).await;
+    scenario.wait_until_log_is_indexed().await;
+    let archive = Archive::open(scenario.cluster.get_config()).await.unwrap();
+    wait_until("the archive is indexed, or that is postponed", async || {
+        let is_postponed = scenario.cluster.read_log(SERVER).contains("leaves no room to index");
+        (is_postponed || !archive.list_runs().await.unwrap().is_empty()).then_some(())
+    })
+    .await;
+    scenario.assert_memory_within_limit().await;
 }
 
 #[tokio::test]
