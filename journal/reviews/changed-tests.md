@@ -85,7 +85,7 @@ The same model read the changes of other models to these tests. The verdicts com
 | The consensus tests have no epoch lease | As strict. They time consensus, and their limits are unchanged. |
 | `step_settles_at_85_percent_of_the_bound_and_drains_afterwards` gives reads 15% of the core, not 30% | **Narrower.** A busier core now keeps slack by design, and a new test covers its slowdown. No test says where the old load settles. The test of a disk's quota is stricter, with three quotas. |
 | Older disks with a late page server; a witness on a missing mount; replaced page servers; zeros after an import | Stricter. Each expected failure became a test that names the refusal. The witness's test now uses a really read-only directory. |
-| The tests of `archive claim` and of moves without a log entry are deleted | Those mechanisms are gone. By their names, new tests cover copies, former addresses and moves in turn and at once. **They were not compared case by case.** |
+| The tests of `archive claim` and of moves without a log entry are deleted | Those mechanisms are gone. By their names, new tests cover copies, former addresses and moves in turn and at once. [They were compared later](#the-deleted-tests-of-claims-and-moves). |
 | Expected failures for an emptied table without statistics, and for a store of 0.1.0 that was rebuilt from a foreign one | **Deleted without a fix**, as undetectable. Both behaviors remain, and no test shows them. |
 | `ALTER SYSTEM` in an archive outage, and lost SLRU segments | The set-ups changed, because the log now holds small metadata. |
 | The log fixtures of 0.1.0 get a `location.toml` | The same model's own change, so it is unchecked. No assertion changed, and `stored_data_of_0_1_0_opens` has no such file. |
@@ -151,3 +151,34 @@ Another model read this change and three others:
 | The guard's model (1c3465e1) | The old cost was wrong. The new case is weaker: a log that takes 6 to 10% of a core is no longer asserted to be unthrottled. |
 | `history_that_fills_memory_stops_writes_only_until_it_expires` | As strict. A new test covers the case with an archive. |
 | `wal_that_the_cluster_never_had_is_an_error` | The old test was wrong, and the new one is as strict. |
+
+## The last changes before 0.3.0
+
+A model that wrote none of these changes read each, and wrote the restorations. No other model has checked those.
+
+| Change | Verdict |
+|---|---|
+| 1770c04f, either survivor may start a new archive | The old test was wrong. The new one is as strict: both must accept the archive in the end. Neither checked an upload, which it now does. |
+| bc566f38, two `page_cache` scenarios disable two rules at once | **Was weaker.** Two code paths now invalidate a visibility map page, and the scenario's five records for one such page let either hide a bug of the other. `scan_indexes_after_skipped_run` gives 24 map pages one record each, and fails without either rule. |
+| 462f993c, the merged promotion tests | As strict. They require the refusal's message, a node that stays in recovery, and a primary that still commits. The promotion's success became a refusal with the fix. |
+| d9b15dfe, the control fuzzer | **Was weaker. Restored:** in the new cluster, every call of the node's and the administrator's roles now follows the moves. |
+| 1c3465e1, the guard's light log of 6% | **Accepted.** The 10% held only with a nominal cost that was 32 times too low, at which the real guard exempted 0.4%. The bound is tested from both sides: 6% is not slowed, and 45% gets 6 to 7%. |
+
+The simulator's check of a worker's oldest readable position changed too, by the same model, because [it forbade documented behavior](safety-checks.md#failed-seeds).
+
+### The deleted tests of claims and moves
+
+Names without a path are the simulator's `moves::scenarios`.
+
+| Cases of 0.2.0 | Now |
+|---|---|
+| A copy or clone at new addresses takes the archive, also in an outage | `copy_at_other_addresses_serves_nothing_with_any_archive`, `copy_at_former_addresses_serves_nothing_and_lists_no_move` |
+| Empty replicas of a copy, and their shard map | `empty_replica_of_a_copy_gets_no_log`, `empty_disks_do_not_begin_a_log_beside_an_owned_or_unreachable_archive` |
+| A claim beside old replicas that run, have more log, or have other records | The recovery is refused while one answers, and otherwise needs both statements: `ownership::copy_takes_the_archive_only_in_a_new_epoch_after_the_old_replicas_have_stopped`. The simulator has no page servers and no `--accept-loss-after`. |
+| The archive has more than the claimant | `recovery_is_refused_if_the_archive_has_more_than_the_copies` |
+| The fence of old replicas, across restarts, addresses and URLs | `old_replicas_store_their_refusal_across_outages_and_changes_of_their_file`, `old_replica_that_reaches_no_archive_is_not_confirmed_by_refused_peers`, and that `ownership` test for the URL |
+| Moves in turn during an outage | `replicas_move_in_turn_during_an_outage_of_the_archive_and_keep_their_epoch`. **No test has an archive that then returns at another URL,** but the owner no longer records addresses. |
+| A majority moves at once, and one replica stays or is down | `replica_that_stays_follows_no_edit_of_its_file`, `replicas_move_at_once_and_back_in_new_epochs`, `table_of_a_later_epoch_supersedes_the_moves_of_a_lost_log`, `new_epoch_serves_only_once_it_owns_the_archive` |
+| Former addresses and directories, and abandoned moves | `replica_returns_to_its_former_address_and_directory`, `former_directories_of_every_replica_elect_no_leader`, `start_at_wrong_addresses_changes_nothing` |
+| The only replica's move and its old process | `only_replica_commits_its_move_and_stops` |
+| A copy reads its own pages beside its original; a copy's log is trimmed past the original's archive | **Both were missing. Restored** as `ownership::forked_copy_reads_its_own_pages_and_takes_no_archive_behind_its_trimmed_log`. |

@@ -8,7 +8,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | Bug | Cause | What a fix needs |
 |---|---|---|
 | A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
-| A late segment refuses a new epoch | The replicas cannot tell it from the upload of old replicas that still acknowledge appends, whose records the refusal keeps. | That `force-recover` changes the owner itself, directly after its check. |
+| A late segment refuses a new epoch | The replicas cannot tell it from the upload of old replicas that still acknowledge appends, whose records the refusal keeps. | A decision to drop archived records. [The options](../design/archive/origins.md#a-segment-that-precedes-the-change-of-the-owner) were rejected. |
 | The other known issues with a test | Their rows give it. | No fix was attempted. |
 | History that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A truncation behind its writer's batches | No reserve holds a writer's whole window (../bugs/log/bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
@@ -65,7 +65,6 @@ These describe delays, refusals or false warnings, and none a lost record or a w
 
 ### Page servers
 
-- Seen: at d07e2321, the simulator's seed 2,605 refuses a read as not yet received while one server is down, beside a healthy copy. It repeats, and was not traced.
 - Seen: on a host with ten runnable threads for each core, one of three equal servers left the in-sync set for a few seconds as a slow CPU.
 
 ### Archive

@@ -13,7 +13,7 @@ Each has a control without the trigger, which passed.
 | After a clean shutdown, a primary runs while the archive and one replica are down. The log is then recovered from that replica. | The slots remain, although their consumer has read lost WAL and so would skip new commits. | Nothing that survived knew that primary. | Fixed: `successor_of_a_clean_shutdown_opens_only_if_any_forced_recovery_drops_its_slots` |
 | A file of 100 KB changes in `DIR/data` while the archive is silent. | `ALTER SYSTEM` waits, a later small file does not reach the next primary, and a restart in that `DIR` waits after its fence. | One save uploads all of the user's files up to 1 MiB. | Fixed: `upload_of_a_large_file_delays_no_other_save`. A save waits 1 s for files that the configuration does not name, and then leaves them to a later one. |
 | Both copies of the snapshot of `end-stream` are deleted after the stream has resumed. | A restore at that LSN has empty unlogged tables. | Only the last end of a stream is recorded. | Fixed: `lost_snapshot_of_an_earlier_stream_end_fails_a_restore` |
-| A snapshot of lost WAL arrives after a forced recovery under 0.2.0, and no checkpoint precedes the upgrade. | PostgreSQL panics at each start, because that checkpoint record does not exist. | 0.3.0 does not read what hid the snapshot from 0.2.0. | The changelog's checkpoint deletes the snapshot. Nothing enforces that step. |
+| A snapshot of lost WAL arrives after a forced recovery under 0.2.0, and no checkpoint precedes the upgrade. | PostgreSQL panics at each start, because that checkpoint record does not exist. | 0.3.0 does not read what hid the snapshot from 0.2.0. | [Fixed later](../bugs/postgres/bug-snapshot-of-wal-lost-before-upgrade.md). |
 
 ## Load under faults
 

@@ -1,39 +1,99 @@
 # The checks of 0.3.0's safety fixes
 
-A model ran these on one 32-core machine that other work kept at a load average of 60 to 130. Only the reproductions used a release build, so the times are upper bounds.
+Models ran these on one 32-core machine that other work kept at a load average of 45 to 130, so the times are upper bounds.
 
 ## The simulator
 
-At d07e2321:
-
 | Simulation | Result |
 |---|---|
-| `--moves`, 10,000 seeds | No violation in 12,745 forced recoveries, 12,805 moves, 3,923 copies and 3,954 lost archives |
-| `--failover`, 10,000 seeds | No violation in 53,811 takeovers |
-| The whole cluster | Seeds 1,967 and 3,844 found [a forced recovery without progress](../bugs/log/bug-forced-recovery-counts-superseded-proofs.md), and pass with its fix. 4,450 seeds passed, 2,700 of them with that fix. Seed 2,605 [fails a read](open-bugs-and-leads.md#page-servers). The machine did not allow all 10,000, which need about 2.5 hours of CPU time in a test build. |
+| `--moves`, 10,000 seeds at d07e2321 | No violation in 12,745 forced recoveries, 12,805 moves, 3,923 copies and 3,954 lost archives |
+| `--failover`, 10,000 seeds at d07e2321 | No violation in 53,811 takeovers |
+| The whole cluster | 8,487 seeds so far, with the failures below. |
+
+An optimized build takes about 0.7 s of CPU time for a seed of the whole cluster. It aborts at a violation, so each seed ran in its own process.
+`moves.rs` requires the planted bugs `ServeAtAnyAddress` and `ServeBeforeOwnerChange` to be caught, and `seeds.rs` `IgnoreOriginTerm`.
+
+### Failed seeds
+
+Any change to a core gives a seed another run, so these repeat only at their commits.
+
+| Seeds | Symptom | Cause and fix |
+|---|---|---|
+| 1,967 and 3,844 at d07e2321 | No progress | [A bug of the forced recovery](../bugs/log/bug-forced-recovery-counts-superseded-proofs.md). |
+| 2,605 at d07e2321 | A read fails beside a healthy copy. | **The simulated reader was wrong.** A forced recovery lost shard map 6, and the new epoch reached another map 6. The reader compared only versions, so it asked a paused and a drained server. The client prefers the current epoch's map. Both now call `ShardMapId::supersedes`, and the seeds of CI must reach a reused version. |
+| 2,537 and 3,353 | A worker has less history than the horizon. | **The check was outdated.** With an archive, a worker drops history once a writer has waited a second for memory. The check now allows that only with an archive, and while under a quarter of the store's memory is free. |
+
+The first guess for seed 2,605 was the client's round, which waits for a silent copy for `position_wait_timeout` and one more second before it looks for a newer map.
+That is so, but no newer map would have come. A drained server also refuses an unreceived position as `not_yet_received`, not as `wrong_server`. Both only delay a client with an outdated map.
 
 ## The reproductions of earlier bugs
 
-170 of 184 scripts passed on b4d03ad8. The others:
+169 of 178 scripts passed on the release build of 1770c04f. The six that overload a cluster are not counted.
+The passes include the unlogged BRIN index on PostgreSQL 18.1 and the full XFS, which had given no verdict before. Six scripts fail on 0.2.0 and pass now: a `noexec` volume, S3 without a CA bundle,
+`PGSERVICE`, a silent archive, and a promotion's log file and synchronized slot.
 
-| Scripts | Cause |
+| Scripts | Cause | Covered by |
+|---|---|---|
+| A claim that is unseen in an outage, one with a shared address, and one that does not fence | `archive claim` is gone. | `old_replicas_store_their_refusal_across_outages_and_changes_of_their_file`, `replica_that_stays_follows_no_edit_of_its_file`, `copy_at_other_addresses_serves_nothing_with_any_archive` |
+| A move back to an outdated mark | It moves a replica without a quorum, which is now refused. | `former_directory_with_its_mark_elects_no_lagging_replica` |
+| A foreign store of 0.1.0 | It runs nodes of 0.1.0 beside current ones, which is now refused. | `upgrade_refuses_the_store_of_another_cluster_while_the_other_copy_is_down` |
+| A promotion that fails in an outage of the archive | The promotion no longer needs the archive, and succeeds. | `promotion_drops_the_slot_files_of_an_earlier_attempt` |
+| A promotion at a WAL page's end | It waits for old bytes in a read node's WAL, which has had none since before 0.2.0. | `read_node_has_no_old_bytes_after_the_end_of_the_log`, `promotion_ignores_old_bytes_between_the_end_of_the_log_and_of_its_page` |
+| A large batch within `memory_limit` | **A regression,** [now fixed](../bugs/store/bug-archive-index-races-worker-for-memory.md). | `index_of_the_archive_takes_no_memory_that_a_large_batch_needs` |
+| `pg_basebackup --slot` | **Still a known issue.** | `stream_accepts_a_primary_whose_slot_is_at_the_end_of_the_backup` |
+
+## The losses and wrong answers of 0.2.0
+
+Each test below exists, and none is an expected failure. A dagger marks one that was an expected failure in 0.2.0 under that name, or whose script fails on 0.2.0.
+The others were not run against 0.2.0. "Fault model" is [that section](../../docs/architecture.md#outside-the-fault-model).
+
+| Case | Test or sentence |
 |---|---|
-| Three that run `archive claim` | The command is gone. The simulator's `moves::scenarios` have their cases. |
-| A move back to an outdated mark | It moves a replica without a quorum, which is now refused. See `former_directory_with_its_mark_elects_no_lagging_replica`. |
-| A foreign store of 0.1.0 | It runs a node of 0.1.0 beside current ones, which is now refused. |
-| A promotion that fails in an outage of the archive | The promotion no longer needs the archive, and succeeds. |
-| A reboot with one lost replica | It tries `force-recover`. The remedy is `log recover`, which `power_loss::` tests. |
-| A `noexec` volume, S3 without a CA bundle, and a restart in an overload | They failed, and passed once each on d07e2321. |
-| `pg_basebackup --slot` | A known issue. |
-| A promotion at a WAL page's end, an unlogged BRIN index, and a full XFS | No verdict, as on 0.2.0: the set-up missed its trigger, or lacked PostgreSQL 18.1 or a program. |
+| A trimmed log without PostgreSQL's metadata | † `trimmed_log_outlasts_the_archive_and_every_directory` |
+| Older disks | † `older_disks_give_no_position_once_a_late_page_server_has_reported`, `older_disk_gives_no_position_once_a_late_writer_or_worker_has_reported`, `continuations_of_the_same_older_disks_never_share_a_term`. Without any witness: fault model. |
+| Replicas that serve in an outage of the archive | `copy_at_other_addresses_serves_nothing_with_any_archive`. An exact clone, and a false statement: fault model. |
+| An unfenced only replica | `only_replica_commits_its_move_and_stops`, `only_replica_without_an_archive_starts_beyond_loopback_only_if_that_is_allowed` |
+| A witness on the data's mount | † `replica_begins_no_log_if_it_could_write_only_to_the_missing_mount` |
+| A claim from a clone, or from a former directory | `copy_takes_the_archive_only_in_a_new_epoch_after_the_old_replicas_have_stopped`, `former_directories_of_every_replica_elect_no_leader` |
+| A rebooted survivor without a shard map | † `old_page_servers_are_not_taken_for_lost_if_all_are_replaced_after_a_reboot` |
+| Snapshots that name no log | † `snapshot_of_replaced_wal_is_skipped_before_any_node_has_started`, † `late_snapshot_of_lost_wal_is_skipped_although_it_names_no_primary`, `late_snapshot_of_lost_wal_is_skipped_after_the_upgrade` |
+| A deleted manifest of a shutdown | † `deleted_snapshot_of_a_shutdown_empties_no_unlogged_table` |
+| Unverified snapshots | † `export_refuses_an_incomplete_snapshot_without_the_log_before_it` |
+| Foreign files of 0.1.0 | The changelog's data that may already be wrong |
+| A copy from a server of 0.1.x | `node_of_0_1_0_is_refused_with_both_versions`, `node_of_0_1_1_is_refused_with_both_versions` |
+| 32 spare files | `missing_oldest_segment_of_a_long_version_1_log_is_damage` |
+| An import without a manifest | Fault model |
+| A shortened relation file | † `relation_file_that_loses_its_newest_pages_stops_the_node`. If a statement follows: fault model. |
+| Zeroed WAL after an import | † `zeroed_wal_page_is_refused_after_an_import` |
+| The WAL of slots | `promotion_returns_only_after_the_node_has_copied_the_wal_of_its_slots` |
+| The history of a busy file | `history_has_every_version_of_a_busy_file` |
+| Unindexed named objects | † `restore_copies_an_unlisted_object_of_an_earlier_release_or_fails`. If all are lost: fault model. |
+| A repair or a retried upload by a replaced log | `repair_by_a_replaced_log_overwrites_no_segment_of_the_owner`, `late_segments_of_a_replaced_log_stop_no_upload_rebuild_or_restore` |
+| A restore that writes to its source | `restore_leaves_a_damaged_copy_in_its_source_unchanged` |
+| A signal in a stalled first start | `sigterm_during_a_stalled_first_start_keeps_the_stock_servers_files` |
+| `end-stream` beside a stalled node | `end_of_a_stream_fences_a_stalled_takeover_before_it_deletes_its_state` |
+| A renewal behind reclaimed history | `renewal_moves_no_lease_behind_what_every_worker_has_reclaimed` |
+| A cache that outlives its epoch | `client_fails_in_the_next_epoch_until_the_program_accepts_it`, `condition_of_another_epoch_is_refused` |
+| `PGSERVICE` on a read node | † `read_node_follows_despite_recovery_settings_and_libpq_variables` |
+| A promotion moves the server's log | † `logs_in_a_subdirectory_stay_on_their_node` |
+| A promotion invalidates a synchronized slot | † `first_feedback_of_a_standby_survives_a_failover_without_a_checkpoint` |
+| A dead primary looks healthy | `dead_primary_fails_status_and_a_stopped_one_is_a_warning` |
+| Deletions on a weaker proof | `wrong_bytes_for_20_seconds_during_replay_destroy_no_page`. Beyond 30 s: fault model. |
+| A promoted node skips the synchronous standby | `first_commit_after_a_promotion_waits_for_the_synchronous_standby` |
+| `xlog write request ... past end of log` | `primary_survives_a_switch_record_that_ends_its_segment` |
+| A revoked page server | `suspended_runtime_accepts_no_reply_of_a_revoked_node` |
 
 ## The main job
 
-| Run, at d07e2321 | Result |
+| Run, in memory, on the release build of 1770c04f | Result |
 |---|---|
-| `demo` | 571,024 pages were right. It did not hold its load. |
-| `demo --postgres` | Both nodes had all 6,573 transactions. |
-| month-end.toml with faults/mixed.toml, `--scale 0.005 --time-scale 0.1` | 579,996 pages were right. 372 reads failed, on page servers that were down, catching up or warming up. The wiped server took 68 s to be in sync. |
+| `demo` | 580,368 pages and 1,847,258 records were right, and no read failed. It missed its latency goals. |
+| `demo --postgres` | Both nodes had all 14,917 transactions. |
+| month-end.toml with faults/mixed.toml, `--scale 0.005 --time-scale 0.1` | 579,835 pages and 1,846,525 records were right. 533 reads failed. The wiped server took 22 s to be in sync. |
+
+**All 533 reads began in the second in which the schedule kills every node.** The first page server listened again about 2.1 s after the kill, and was current 0.1 s later. A read of `bench` times out after 2 s,
+so those of the first 0.4 s failed: 514 on a refused connection, and 19 on a server that was catching up. The other five faults failed no read.
+A run at d07e2321 had 372 such errors, but its time series was not kept.
 
 ## Automatic failover at full length
 

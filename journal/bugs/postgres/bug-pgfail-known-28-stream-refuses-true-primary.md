@@ -23,4 +23,5 @@ back links and equal record positions, so only the removed segment tells them ap
 | The slot's `inactive_since` | It needs an SQL connection, and a restart resets it. |
 | The previous LSN in later page images | It finds a difference only in the pages that the server changes next. |
 | The next checkpoint's transaction id and OID | Clones can have equal or larger ones. |
+| The slot's existence, since a base backup copies no slot | A file system snapshot copies it, and a clone's own backup with `--create-slot` makes one. |
 | A comparison of every page | It needs a new base backup, so it costs as much as the new import that the error recommends. |

@@ -94,13 +94,24 @@ the owner. So verified log of a later epoch now stands in for the missing object
 
 ## What remains
 
-- A forced recovery under 0.2.0 left no record that the filter can use. A start still deletes manifests past the log's end, and 0.2.0's next primary deleted the others.
+- A forced recovery under 0.2.0 left no record that the filter can use. [Its own two rules](../../bugs/postgres/bug-snapshot-of-wal-lost-before-upgrade.md) still hide PostgreSQL's manifests.
   Nor is there a record if a replica of 0.2.0 changes the owner after a recovery in mid-upgrade, since it drops the fields that it does not know.
 - A segment that arrives between the command's check and the owner's change is saved log that the new epoch lacks, so its replicas refuse the archive, as before. Hiding it would need
   origins in `shard-log/` too, and would let a recovery drop archived records that its command never saw.
 - Every reader now needs the newest owner. If that is damaged, a restore or a rebuild names it and fails. A compute node whose log never had a forced recovery continues.
 - Exact clones at the same addresses share origins. Readers still compare overlapping segments, and refuse both.
 - `shard-log/` names no origin. A page server writes a chunk only from log that the leader has verified as archived.
+
+## A segment that precedes the change of the owner
+
+Such a segment holds acknowledged records that the survivor lacks. A second earlier, `log force-recover` itself would have refused, with the same remedy: a restore, which keeps them.
+The command succeeds only once the new epoch serves, so no segment refuses an epoch after a reported success. These options come from reading, and none was built.
+
+| Option | Verdict |
+|---|---|
+| The command changes the owner without a second check | It drops acknowledged records that a restore would keep. It also hides log that was visible, at which a branch or a restore may have started, and they would then read the new epoch's pages. |
+| The command checks again, and then changes the owner | It shortens the interval only while the replicas cannot reach the archive. A segment inside it is still refused. |
+| The owner changes before the epoch begins | The new epoch's id and lineage exist only after its election, so this needs another owner format. |
 
 ## Checks
 

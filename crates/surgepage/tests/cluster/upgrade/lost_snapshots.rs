@@ -1,0 +1,91 @@
+//! Upgrades of a PostgreSQL cluster whose log the previous release has recovered by force.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use surgepage_local_cluster::NodeId;
+use surgepage_protocol::ReplicaId;
+use surgepage_protocol::control::log::GetReplicaStatus;
+
+use super::postgres::UpgradedDatabase;
+use super::{PREVIOUS_RELEASE, UpgradedCluster};
+use crate::harness::{BINARY, wait_until};
+
+const SURVIVOR: ReplicaId = ReplicaId(0);
+
+/// Returns the contents of PostgreSQL's objects in `directory` of the archive.
+fn read_objects(cluster: &UpgradedCluster, directory: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+    let cluster_id = cluster.old.get_config().cluster_id;
+    let path =
+        cluster.directory.path().join(format!("archive/objects/postgres/{cluster_id}/{directory}"));
+    let paths = fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
+}
+
+#[tokio::test]
+async fn late_snapshot_of_lost_wal_is_skipped_after_the_upgrade() {
+    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
+    let (cluster, client) = (&database.cluster, database.cluster.connect());
+    // No WAL is archived before the loss.
+    cluster.old.kill_all();
+    let config_path = cluster.old.get_config_path();
+    let config_text = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, config_text.replace("100ms", "1h")).unwrap();
+    cluster.old.start_all().unwrap();
+
+    let primary = database.start_node(&cluster.old_binary, &[]);
+    primary.endpoint.run_sql("create table t as select 'kept' as kind").unwrap();
+    let kept_end = client.get_saved_position().await.unwrap();
+    let find_survivor_status =
+        async || client.call_replica(SURVIVOR, &GetReplicaStatus {}).await.ok();
+    wait_until("the survivor has the table", async || {
+        find_survivor_status().await.filter(|status| status.saved >= kept_end)
+    })
+    .await;
+    cluster.old.kill(NodeId::LogReplica(SURVIVOR));
+    let insert =
+        |kind, count| format!("insert into t select '{kind}' from generate_series(1, {count})");
+    primary.endpoint.run_sql(&insert("lost", 5000)).unwrap();
+    let lost_position = format!("{:016x}", client.get_saved_position().await.unwrap().0);
+    primary.endpoint.run_sql("checkpoint").unwrap();
+    // A snapshot's name starts with its position.
+    let list_late_snapshots = || {
+        let mut snapshots = read_objects(cluster, "snapshots");
+        snapshots.retain(|path, _| path.file_name().unwrap() > lost_position.as_str());
+        snapshots
+    };
+    wait_until("both copies of the snapshot exist", async || {
+        (list_late_snapshots().len() >= 2).then_some(())
+    })
+    .await;
+    drop(primary);
+    let (late_snapshots, chunks) = (list_late_snapshots(), read_objects(cluster, "chunks"));
+    late_snapshots.keys().for_each(|path| fs::remove_file(path).unwrap());
+
+    cluster.old.kill_all();
+    let mut lost_nodes = cluster.old.list_nodes();
+    lost_nodes.retain(|node| *node != NodeId::LogReplica(SURVIVOR));
+    lost_nodes.into_iter().for_each(|node| cluster.old.wipe(node).unwrap());
+    fs::write(&config_path, config_text).unwrap();
+    cluster.old.start_all().unwrap();
+    wait_until("the forced recovery succeeds", async || {
+        let log_end = find_survivor_status().await?.log_end.to_string();
+        let arguments = ["log", "force-recover", "--accept-loss-after", &log_end];
+        let output = cluster.create_command(&cluster.old_binary, &arguments).output().unwrap();
+        output.status.success().then_some(())
+    })
+    .await;
+    let primary = database.start_node(&cluster.old_binary, &[]);
+    primary.endpoint.run_sql(&insert("new", 20_000)).unwrap();
+    drop(primary);
+    cluster.old.kill_all();
+    chunks.iter().chain(&late_snapshots).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+
+    cluster.start_current_nodes().await;
+    for arguments in [&["--read-node"][..], &[]] {
+        let node = database.start_node(BINARY, arguments);
+        let rows = node.endpoint.run_sql("select kind, count(*) from t group by 1 order by 1");
+        assert_eq!(rows.unwrap(), "kept|1\nnew|20000");
+    }
+}
