@@ -349,6 +349,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A resumed restore gave the log replicas a snapshot without its chunks](postgres/bug-resumed-restore-mirrors-wrong-snapshot.md)
 - [One file of root stopped snapshots, and a clean shutdown lost unlogged tables](postgres/bug-root-file-stops-snapshots.md)
 - [A forced recovery from a replica with unsaved WAL stopped every later primary](postgres/bug-snapshot-of-overwritten-wal.md)
+- [After an upgrade, a node started from a snapshot of WAL that 0.2.0 had lost](postgres/bug-snapshot-of-wal-lost-before-upgrade.md)
 - [A stalled promotion fences a newer primary and exits](postgres/bug-stalled-promotion-leaves-no-primary.md)
 - [A start ended when one call of its fence took 10 s](postgres/bug-start-ends-at-slow-fence.md)
 - [A start ignored an overlapping change of `shared_preload_libraries`](postgres/bug-start-ignores-new-preload-libraries.md)
@@ -390,6 +391,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 
 ## store
 
+- [The archive's index and a worker counted on the same free memory](store/bug-archive-index-races-worker-for-memory.md)
 - [A shard copy omitted pages after its source was rebuilt](store/bug-backup-shard-copy-skips-pages.md)
 - [A moment of wrong bytes from the disk destroyed intact pages](store/bug-brief-wrong-bytes-destroy-pages.md)
 - [A burst of new pages filled the index before pushback started](store/bug-burst-outruns-memory-pushback.md)
