@@ -11,7 +11,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use surgepage_format::AlignedBuffer;
 
 /// The most that is queued at the device: about 0.25 ms of writing.
-const CHUNK_BYTES: usize = 256 << 10;
+pub const CHUNK_BYTES: usize = 256 << 10;
 
 /// Writes `bytes` at `offset`, a multiple of the block size, and pads them to the next multiple.
 pub fn write_direct(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -16,8 +16,23 @@ beside a writer of 16 MB/s. Three alternating runs of 3 s; other work was runnin
 
 Both chunked variants are inside the noise. Direct writes cost a third of the CPU and leave nothing
 in the page cache, which counts against a page server's memory, so the directory backend writes
-that way itself. `object_store` still reads, lists and deletes.
+that way itself.
 
 A wrong guess: the first reference runs had read p99 of 7-10 ms for their first 25 s, while the
 archive was 1.3 GB behind the preload. The status samples showed that it had caught up after 8 s;
 the rest was page faults in the store. `bench` now also waits for the archive after preloading.
+
+## Reads and deletions
+
+The index by page reads the archive and deletes superseded runs while the workload runs. A trace of every block request (`perf record -e block:block_io_start
+-e block:block_rq_complete`) attributed each page read of over 3 ms to the requests that completed during it. Each build ran once, for 39 and 24 s, on a disk that other programs shared.
+
+| Cause in our own processes | Before | Page reads that it delayed by over 3 ms | Change | After |
+|---|---|--:|---|--:|
+| Read-ahead of segments and packs: 650 KB a request on average, and several at once | 11.5 MB/s | 1,597 | `POSIX_FADV_RANDOM`, and reads of 256 KiB | 0 |
+| Discards of 4 MiB packs, back to back | 34 MB/s | 434 | A pause of ten times each deletion's duration | 0 |
+
+The second run also had the index's [new throttle](page-index.md), under which it deleted nothing, so the pause's gain is not isolated.
+
+Direct reads were rejected, because every worker of a restore reads the same segments, and the page cache shares them. `remove_file_gradually` was rejected,
+because truncating an unlinked file also empties a backup that was made with hard links.

@@ -2,14 +2,16 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectMeta, PutMode};
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{Advice, Timespec, Timestamps, UTIME_NOW, fadvise};
 
-use crate::direct_write::write_direct;
+use crate::direct_write::{CHUNK_BYTES, write_direct};
 use crate::paths::IDENTITY_PATH;
 
 /// Holds objects while they are written.
@@ -30,6 +32,10 @@ const INCOMPLETE_DIRECTORY_MODE: u32 = 0o1750;
 
 /// The bits of [`INCOMPLETE_DIRECTORY_MODE`] that do not depend on the umask.
 const INCOMPLETE_MASK: u32 = 0o1027;
+
+/// The pause after a deletion is this many times its duration, up to the maximum.
+const DELETION_PAUSE_RATIO: u32 = 10;
+const MAX_DELETION_PAUSE: Duration = Duration::from_millis(50);
 
 /// Creates the archive's directory and its ancestors, unless they exist.
 pub fn create_root(root: &Path) -> io::Result<()> {
@@ -103,6 +109,22 @@ pub fn write_file(
 fn sync_ancestors(root: &Path, directory: &Path) -> io::Result<()> {
     let mut directories = directory.ancestors().take_while(|ancestor| ancestor.starts_with(root));
     directories.try_for_each(|directory| File::open(directory)?.sync_all())
+}
+
+/// Reads `range` of `file` in chunks. The kernel's read-ahead would queue megabytes at once, before
+/// the page reads that share the device.
+pub fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
+    fadvise(file, 0, None, Advice::Random)?;
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    let mut chunks = bytes.chunks_mut(CHUNK_BYTES).zip(range.step_by(CHUNK_BYTES));
+    chunks.try_for_each(|(chunk, offset)| file.read_exact_at(chunk, offset))?;
+    Ok(bytes)
+}
+
+/// Leaves the device to page reads after a deletion that took `deletion_time`. On a file system
+/// mounted with `discard`, each deletion occupies it.
+pub fn pause_after_deletion(deletion_time: Duration) {
+    std::thread::sleep((deletion_time * DELETION_PAUSE_RATIO).min(MAX_DELETION_PAUSE));
 }
 
 /// Makes the deletion of `file` durable, which may have removed its empty ancestors too.

@@ -15,14 +15,17 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use directory::STAGING_DIRECTORY;
 use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{
+    GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    PutPayload,
+};
 use surgepage_config::ArchiveConfig;
 
 use self::hedging::{Hedging, RequestClass};
@@ -243,7 +246,15 @@ impl Backend {
     ) -> Result<Bytes, ArchiveError> {
         let options = GetOptions::new().with_range(range.clone());
         match wait_for_reply(timeout, self.store.get_opts(path, options)).await {
-            Ok(reply) if self.directory.is_some() => Ok(reply.bytes().await?),
+            Ok(GetResult { payload: GetResultPayload::File(file, path), range, .. }) => {
+                let read = move || {
+                    directory::read_range(&file, range).map_err(|error| {
+                        let source = ArchiveError::File { path, error }.into();
+                        object_store::Error::Generic { store: "directory", source }.into()
+                    })
+                };
+                run_blocking(read).await.map(Bytes::from)
+            }
             Ok(reply) => {
                 let byte_count = (reply.range.end - reply.range.start).min(MAX_PREALLOCATED_BYTES);
                 let (mut body, mut chunks) =
@@ -377,13 +388,15 @@ impl Backend {
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
         self.check_writable(path)?;
         let delete = |timeout| wait_for_reply(timeout, self.store.delete(path));
+        let start = Instant::now();
         match self.retry_request(None, STALL_TIMEOUT, delete).await {
             Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {}
             result => result?,
         }
         let Some(root) = self.directory.clone() else { return Ok(()) };
-        let file = root.join(path.as_ref());
+        let (file, deletion_time) = (root.join(path.as_ref()), start.elapsed());
         run_blocking(move || {
+            directory::pause_after_deletion(deletion_time);
             directory::sync_deletion(&root, &file).map_err(ArchiveError::for_file(&file))
         })
         .await
