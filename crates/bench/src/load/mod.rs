@@ -22,12 +22,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use futures_util::future::try_join_all;
-use surgepage_checker::compute_digest;
 use surgepage_checker::generator::{BatchSeed, Generator};
 use surgepage_checker::history::{Append, Batch, Outcome, Part, Read};
 use surgepage_client::{Appended, Client, ClientError, ServiceError};
 use surgepage_config::ClusterConfig;
-use surgepage_format::{PageId, Position};
+use surgepage_format::{PageId, Position, compute_checksum};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
@@ -141,7 +140,8 @@ impl LoadThread {
         self.counters.answered_reads.fetch_add(1, Relaxed);
         let outcome = match answer {
             Ok([]) => Outcome::Absent,
-            Ok(page) => Outcome::Page(compute_digest(page)),
+            // It equals the checker's `compute_digest`, and is faster on some CPUs.
+            Ok(page) => Outcome::Page(compute_checksum(page)),
             Err(ClientError::Service(ServiceError::NotYetReceived { received, .. })) => {
                 Outcome::NotYetReceived(received.0)
             }

@@ -1,7 +1,7 @@
-//! The CRC-32C of a page on CPUs with 256-bit carry-less multiplication but no AVX-512, such as
+//! The CRC-32C of long inputs on CPUs with 256-bit carry-less multiplication but no AVX-512, such as
 //! AMD Zen 3. `crc_fast` uses only 128 bits there.
 //!
-//! Vectors fold the page's first part while the CRC instruction, which has its own execution unit,
+//! The input is taken in blocks of a page's size. Vectors fold a block's first part while the CRC instruction, which has its own execution unit,
 //! takes the rest as three streams.
 
 use std::arch::x86_64::*;
@@ -45,10 +45,19 @@ fn fold_vector<const DISTANCE_BITS: usize>(earlier: __m256i, later: __m256i) -> 
 }
 
 #[target_feature(enable = "avx2,vpclmulqdq")]
-pub(super) fn compute_page_checksum(page: &Page) -> u32 {
+pub(super) fn compute_checksum(bytes: &[u8]) -> u32 {
+    // With the remainder first, no library call has to continue from a state.
+    let (remainder, pages) = bytes.as_rchunks();
+    let checksum = if remainder.is_empty() { 0 } else { super::compute_checksum(remainder) };
+    pages.iter().fold(checksum, |checksum, page| extend_checksum(checksum, page))
+}
+
+/// Returns the CRC-32C of the bytes that have `checksum`, followed by `page`.
+#[target_feature(enable = "avx2,vpclmulqdq")]
+fn extend_checksum(checksum: u32, page: &Page) -> u32 {
     let (vectors, words) = (page[..VECTOR_BYTES].as_chunks().0, page[VECTOR_BYTES..].as_chunks().0);
     let mut sums = [0, 1, 2, 3].map(|index| load_vector(&vectors[index]));
-    sums[0] = _mm256_xor_si256(sums[0], _mm256_set_epi64x(0, 0, 0, u32::MAX.into()));
+    sums[0] = _mm256_xor_si256(sums[0], _mm256_set_epi64x(0, 0, 0, (!checksum).into()));
     let mut fold_round = |round: usize| {
         for (index, sum) in sums.iter_mut().enumerate() {
             *sum = fold_vector::<1024>(*sum, load_vector(&vectors[4 * round + index]));
@@ -86,10 +95,12 @@ mod tests {
 
     #[test]
     fn equals_the_library() {
-        for seed in (0..64).filter(|_| is_supported()) {
-            let page = std::array::from_fn(|index| crate::mix_bits(seed * index as u64) as u8);
+        let bytes = Vec::from_iter((0..70_000).map(|index| crate::mix_bits(index + 1) as u8));
+        let lengths = (0..500).flat_map(|extra| [1, 2, 8].map(|count| count * PAGE_SIZE + extra));
+        for length in lengths.chain([2 * PAGE_SIZE - 1]).filter(|_| is_supported()) {
+            let input = &bytes[length % 61..][..length];
             // SAFETY: the CPU supports the function.
-            assert_eq!(unsafe { compute_page_checksum(&page) }, crc_fast::crc32_iscsi(&page));
+            assert_eq!(unsafe { compute_checksum(input) }, crc_fast::crc32_iscsi(input));
         }
     }
 }

@@ -14,12 +14,12 @@ pub fn compute_checksum(bytes: &[u8]) -> u32 {
 
 fn compute_long_checksum(bytes: &[u8]) -> u32 {
     #[cfg(target_arch = "x86_64")]
-    if let Ok(page) = bytes.try_into()
+    if bytes.len() >= crate::PAGE_SIZE
         && avx2::is_supported()
         && !is_x86_feature_detected!("avx512vl")
     {
         // SAFETY: the CPU supports the function, as checked above.
-        return unsafe { avx2::compute_page_checksum(page) };
+        return unsafe { avx2::compute_checksum(bytes) };
     }
     crc_fast::crc32_iscsi(bytes)
 }
