@@ -24,7 +24,7 @@ const CPUS_PER_REPLICA: usize = 3;
 pub struct CpuLayout {
     /// The CPU of each worker, server by server.
     pub page_servers: Vec<usize>,
-    /// The CPUs that the log replicas share.
+    /// The CPUs that the log replicas share. If they are scarce, the monitor's is one of them.
     pub log_replicas: Vec<usize>,
     /// The CPUs of the bench process.
     pub clients: Vec<usize>,
@@ -49,6 +49,11 @@ impl CpuLayout {
                     .saturating_sub(thread_count)
                     .clamp(CPUS_PER_REPLICA, max_log_cpus);
                 layout.log_replicas = cpus.split_off(cpus.len() - log_cpu_count);
+                // The monitor's CPU is nearly idle, and one more CPU halves the log's tail at the
+                // rated load (journal/design/operations/load-generator.md).
+                if log_cpu_count < max_log_cpus {
+                    layout.log_replicas.push(cpus[0]);
+                }
             }
             layout.clients = cpus.clone();
         }
@@ -101,13 +106,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn full_rate_layout_uses_disjoint_cpus_of_the_mask() {
+    fn full_rate_layout_shares_only_the_monitor_cpu() {
         let (workload, _) = crate::plan_demo(1, "".into());
         let options = Options { page_servers: 4, cores_per_server: 4, ..Options::default() };
         let layout = CpuLayout::new((100..132).collect(), &options, &workload);
         assert_eq!(layout.client_threads, Vec::from_iter((101..111).map(Some)));
         assert_eq!(layout.list_monitor_cpus(), [100]);
-        assert_eq!(layout.log_replicas, Vec::from_iter(111..116));
+        assert_eq!(layout.log_replicas, [111, 112, 113, 114, 115, 100]);
         assert_eq!(layout.page_servers, Vec::from_iter(116..132));
         let shared_layout = CpuLayout::new(vec![3, 5], &options, &workload);
         assert_eq!(shared_layout, CpuLayout { client_threads: vec![None], ..CpuLayout::default() });
