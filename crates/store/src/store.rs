@@ -15,7 +15,9 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::catalog::{Catalog, Update};
 use crate::ingest::Ingest;
-use crate::maintenance::{JournalCompactor, Maintenance, MemoryLimit, get_index_bytes};
+use crate::maintenance::{
+    JournalCompactor, Maintenance, MemoryLimit, get_index_bytes, prefault_region,
+};
 use crate::memory::SLAB_BYTES;
 use crate::pages::Pages;
 use crate::read::{self, OpenRead, Reads};
@@ -390,14 +392,13 @@ impl Store {
         self.maintenance.memory_limit.compute_headroom(&self.pages)
     }
 
-    /// Faults in one huge page ahead of its use, until the store has as much memory as pages or
-    /// is at its limit. Returns whether it did.
+    /// Faults in one huge page, for the page table or ahead of its use, until the store has as much
+    /// memory as pages or is at its limit. Returns whether it did.
     ///
     /// In a virtual machine this can take 6 ms, so call it only while no client reads. See
     /// `journal/design/store/page-faults.md`.
     pub fn prefault_region(&mut self) -> bool {
-        let Catalog { totals, arena, .. } = &mut self.pages.catalog;
-        arena.prefault_huge_page(totals.present_count as usize * PAGE_SIZE / SLAB_BYTES)
+        prefault_region(&mut self.pages.catalog)
     }
 }
 

@@ -127,6 +127,23 @@ impl EntryTable {
         self.dense_entries.elements.pop_expected_page()
     }
 
+    /// See [`MappedList::prefault_huge_page`].
+    pub fn prefault_huge_page(&mut self) -> bool {
+        self.stripe_handles.prefault_huge_page(0)
+            || self.dense_entries.elements.prefault_huge_page(0)
+    }
+
+    /// See [`MappedList::get_spare_bytes`].
+    #[inline]
+    pub fn get_spare_bytes(&self) -> usize {
+        self.stripe_handles.get_spare_bytes() + self.dense_entries.elements.get_spare_bytes()
+    }
+
+    pub fn release_spare_memory(&mut self) {
+        self.stripe_handles.release_unused_memory();
+        self.dense_entries.elements.release_unused_memory();
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.stripe_handles[..])
             + size_of_val(&self.dense_entries.elements[..])

@@ -82,6 +82,29 @@ impl PageTable {
             .or_else(|| self.packed_pages.pop_expected_page())
     }
 
+    /// Gives one more huge page to the lists that every lookup uses, until they have room for
+    /// `min_active_bytes` of active pages. Returns whether it did.
+    pub fn prefault_huge_page(&mut self, min_active_bytes: usize) -> bool {
+        self.stripes.prefault_huge_page(0)
+            || self.entries.prefault_huge_page()
+            || self.active_pages.prefault_huge_page(min_active_bytes)
+    }
+
+    /// Returns the memory of those huge pages that the lists do not use yet.
+    #[inline]
+    pub fn get_spare_bytes(&self) -> usize {
+        self.stripes.get_spare_bytes()
+            + self.entries.get_spare_bytes()
+            + self.active_pages.get_spare_bytes()
+    }
+
+    /// Frees [`Self::get_spare_bytes`].
+    pub fn release_spare_memory(&mut self) {
+        self.stripes.release_unused_memory();
+        self.entries.release_spare_memory();
+        self.active_pages.release_unused_memory();
+    }
+
     pub fn get_stripe_count(&self) -> u32 {
         self.stripes.len() as u32
     }

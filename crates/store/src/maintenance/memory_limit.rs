@@ -1,5 +1,6 @@
 //! Gives the arena the memory that the catalog and the I/O buffers leave.
 
+use surgepage_format::PAGE_SIZE;
 use surgepage_protocol::control::progress::MemoryHeadroom;
 
 use crate::catalog::Catalog;
@@ -24,6 +25,13 @@ const MIN_SLAB_COUNT: usize = 4;
 /// One slab in this many is slack, so that fluctuations cause no system calls and page faults.
 const SLABS_PER_SLACK_SLAB: usize = 64;
 
+/// The page table gets huge pages while the arena may have this many bytes, and the store has as
+/// many in pages. It frees their unused part once the arena is down to half of that.
+const MIN_ARENA_BYTES_FOR_HUGE_PAGES: usize = 128 << 20;
+
+/// Those pages have room for this many bytes of active pages, which only a burst needs.
+const PREFAULTED_ACTIVE_BYTES: usize = 16 << 20;
+
 pub(crate) struct MemoryLimit {
     pub total_bytes: u64,
 }
@@ -37,6 +45,7 @@ impl MemoryLimit {
     pub fn get_pinned_bytes(&self, pages: &Pages) -> u64 {
         self.get_fixed_bytes(pages)
             + get_recent_bytes(pages, pages.catalog.table.get_active_bytes())
+            + pages.catalog.table.get_spare_bytes() as u64
     }
 
     /// See [`crate::Store::compute_memory_usage`].
@@ -93,6 +102,11 @@ impl MemoryLimit {
         // The next burst needs the unused active pages again, and their page faults would stall it.
         let is_memory_short = 2 * buffers.get_used_bytes() > arena.get_limit_bytes();
         let bytes_per_unused_byte = if is_memory_short { 32 } else { 8 };
+        if arena.get_limit_bytes() < MIN_ARENA_BYTES_FOR_HUGE_PAGES / 2
+            && table.get_spare_bytes() > 0
+        {
+            table.release_spare_memory();
+        }
         has_shrunk_cache
             | (arena.get_resident_count() > max_resident_count && arena.release_idle_slab())
             | buffers.compact_blocks(arena, |ordinal, update| {
@@ -102,6 +116,15 @@ impl MemoryLimit {
             | table.compact_entries()
             | table.compact_active_pages(self.total_bytes as usize / bytes_per_unused_byte)
     }
+}
+
+/// See [`crate::Store::prefault_region`].
+pub(crate) fn prefault_region(catalog: &mut Catalog) -> bool {
+    let Catalog { totals, table, arena, .. } = catalog;
+    let page_bytes = totals.present_count as usize * PAGE_SIZE;
+    (page_bytes.min(arena.get_limit_bytes()) >= MIN_ARENA_BYTES_FOR_HUGE_PAGES
+        && table.prefault_huge_page(PREFAULTED_ACTIVE_BYTES))
+        || arena.prefault_huge_page(page_bytes / SLAB_BYTES)
 }
 
 /// Returns the memory that replay and expiry can free, of which active pages have `active_bytes`.

@@ -15,7 +15,7 @@ use surgepage_protocol::shard::STRIPE_PAGES;
 
 pub(crate) use self::compaction::JournalCompactor;
 use self::eviction::Evictor;
-pub(crate) use self::memory_limit::{MemoryLimit, get_index_bytes};
+pub(crate) use self::memory_limit::{MemoryLimit, get_index_bytes, prefault_region};
 pub(crate) use self::shard_sweep::finish_shard_sweep;
 use self::size_expiry::SizeExpiry;
 pub(crate) use self::stripe_snapshot::{StagedHistories, write_stripe_snapshot};

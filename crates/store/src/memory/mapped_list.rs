@@ -17,13 +17,16 @@ pub(crate) struct MappedList<T> {
     peak_length: usize,
     /// The end of the memory that [`Self::pop_expected_page`] has returned.
     expected_bytes: usize,
+    /// The end of the memory that [`Self::prefault_huge_page`] has made resident.
+    prefaulted_bytes: usize,
     items: PhantomData<T>,
 }
 
 impl<T> MappedList<T> {
     pub fn new(memory: Reservation) -> Self {
         assert!(memory.as_ptr().cast::<T>().is_aligned(), "a mapping is aligned to a page");
-        Self { memory, length: 0, peak_length: 0, expected_bytes: 0, items: PhantomData }
+        let (length, peak_length, expected_bytes, prefaulted_bytes, items) = Default::default();
+        Self { memory, length, peak_length, expected_bytes, prefaulted_bytes, items }
     }
 
     #[inline]
@@ -47,7 +50,9 @@ impl<T> MappedList<T> {
         let get_offset = |length: usize| (length * size_of::<T>()).next_multiple_of(MAX_PAGE_BYTES);
         let peak_length = std::mem::take(&mut self.peak_length).max(self.length);
         let end = get_offset(peak_length).max(std::mem::take(&mut self.expected_bytes));
-        self.memory.release_range(get_offset(self.length)..end);
+        self.memory.release_range(get_offset(self.length)..end.max(self.prefaulted_bytes));
+        let full_page_count = self.length * size_of::<T>() / HUGE_PAGE_BYTES;
+        self.prefaulted_bytes = self.prefaulted_bytes.min(full_page_count * HUGE_PAGE_BYTES);
     }
 
     /// Returns, once each, the addresses of the huge pages that the list will soon fill if it grows.
@@ -59,6 +64,23 @@ impl<T> MappedList<T> {
         let page = self.memory.get(start..byte_count + growth_bytes)?.get(..HUGE_PAGE_BYTES)?;
         self.expected_bytes = start + HUGE_PAGE_BYTES;
         Some(page.as_ptr().addr()..page.as_ptr_range().end.addr())
+    }
+
+    /// Makes one more huge page resident, until they cover the items and `min_bytes`. Returns
+    /// whether it did.
+    pub fn prefault_huge_page(&mut self, min_bytes: usize) -> bool {
+        let is_needed = self.prefaulted_bytes < min_bytes.max(self.length * size_of::<T>());
+        if is_needed {
+            self.memory.make_huge_page(self.prefaulted_bytes);
+            self.prefaulted_bytes += HUGE_PAGE_BYTES;
+        }
+        is_needed
+    }
+
+    /// Returns the prefaulted memory that holds no item, which [`Self::release_unused_memory`] frees.
+    #[inline]
+    pub fn get_spare_bytes(&self) -> usize {
+        self.prefaulted_bytes.saturating_sub(self.length * size_of::<T>())
     }
 
     pub fn use_huge_pages(&self, uses_huge_pages: bool) {

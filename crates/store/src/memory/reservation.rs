@@ -25,6 +25,20 @@ impl Reservation {
         let _ = self.0.advise(if uses_huge_pages { Advice::HugePage } else { Advice::NoHugePage });
     }
 
+    /// Makes the huge page at `offset` resident as a whole, with its contents, if the kernel can.
+    /// That can take milliseconds.
+    pub fn make_huge_page(&mut self, offset: usize) {
+        /// Linux has this advice from 6.1 on, and libc only for glibc.
+        const MADV_COLLAPSE: libc::c_int = 25;
+        self.use_huge_pages(true);
+        // The fault gives an unused range its huge page, and the collapse replaces small pages.
+        let _ = self.0.advise_range(Advice::PopulateWrite, offset, 1);
+        let bytes = &mut self.0[offset..][..HUGE_PAGE_BYTES];
+        // SAFETY: the range is inside the mapping, and the advice changes no contents.
+        unsafe { libc::madvise(bytes.as_mut_ptr().cast(), bytes.len(), MADV_COLLAPSE) };
+        self.use_huge_pages(false);
+    }
+
     /// Gives the memory of `range`, which is whole pages, to the kernel.
     pub fn release_range(&mut self, range: Range<usize>) {
         // SAFETY: the range becomes zeros, and `&mut self` excludes any reference to it.

@@ -47,6 +47,26 @@ fn cache_shrinks_to_the_callers_cap() {
 }
 
 #[test]
+fn prefaulted_page_table_keeps_its_pages_and_frees_its_spare_memory_under_a_cap() {
+    let mut harness = Harness::new(28, 192 << 20);
+    (0..17_000).for_each(|block| harness.append_insert(PageId::new(1, block)));
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position(0));
+    let initial_bytes = harness.store.get_usage().pinned_memory_bytes;
+    while harness.store.prefault_region() {}
+    let spare_bytes = harness.store.get_usage().pinned_memory_bytes - initial_bytes;
+    assert!((16 << 20..22 << 20).contains(&spare_bytes), "{spare_bytes}");
+    harness.store.update_policy(|policy| policy.max_evictable_bytes = 32 << 20);
+    harness.run_until_idle(Position(0));
+    assert!(!harness.store.prefault_region());
+    assert_eq!(harness.store.get_usage().pinned_memory_bytes, initial_bytes);
+    harness.store.assert_invariants();
+    for page_id in harness.list_page_ids() {
+        assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
+    }
+}
+
+#[test]
 fn concurrent_reads_of_long_chains_gather_bounded_memory() {
     const READ_COUNT: u64 = 240;
     let mut harness = Harness::new(23, 64 << 20);
