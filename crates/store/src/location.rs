@@ -131,7 +131,9 @@ pub(crate) struct RetiredSpace {
 impl RetiredSpace {
     #[inline]
     pub fn add_image(&mut self, content: Content) {
-        self.images.extend(content.get_address());
+        if let Some(address) = content.get_address() {
+            self.images.push(address);
+        }
     }
 
     #[inline]

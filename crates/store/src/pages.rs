@@ -174,6 +174,7 @@ impl Pages {
     }
 
     /// Arranges for the history before the page's version at `position` to be dropped.
+    #[inline(always)]
     pub fn schedule_expiry(&mut self, ordinal: Ordinal, position: Position) {
         if position <= self.get_expiry_horizon() {
             self.expire_page(ordinal);

@@ -28,6 +28,19 @@ struct Chunk {
     live_count: u32,
 }
 
+impl Chunk {
+    /// Returns the live entry after `earlier_count` others. It searches from the nearer end.
+    fn find_live_entry(&self, earlier_count: usize) -> Option<&Entry> {
+        let later_count = (self.live_count as usize).checked_sub(earlier_count + 1)?;
+        let mut entries = self.entries.iter().filter(|entry| entry.ordinal != REMOVED);
+        if earlier_count <= later_count {
+            entries.nth(earlier_count)
+        } else {
+            entries.nth_back(later_count)
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct PositionQueue {
     chunks: VecDeque<Chunk>,
@@ -83,6 +96,7 @@ impl PositionQueue {
         self.chunks[chunk_index].entries[offset].position
     }
 
+    #[inline(always)]
     pub fn remove_entry(&mut self, handle: QueueHandle) {
         let (chunk_index, offset) = self.locate_entry(handle);
         let chunk = &mut self.chunks[chunk_index];
@@ -126,9 +140,7 @@ impl PositionQueue {
             {
                 passed_count += u64::from(chunk.live_count);
             }
-            let mut entries =
-                chunks.peek()?.entries.iter().filter(|entry| entry.ordinal != REMOVED);
-            let entry = entries.nth((rank - passed_count - 1) as usize)?;
+            let entry = chunks.peek()?.find_live_entry((rank - passed_count - 1) as usize)?;
             Some((entry.position, entry.ordinal, rank))
         });
         samples.collect()

@@ -113,7 +113,7 @@ impl Plan {
     }
 
     /// Selects among the runs that end at or before `end`.
-    #[inline]
+    #[inline(always)]
     fn select_runs(&mut self, page: &ActivePage, end: Position) {
         if !page.runs.is_empty() {
             let first_index = page.count_runs_up_to(self.start);
@@ -123,7 +123,7 @@ impl Plan {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn select_buffered_records(&mut self, records: &[u8]) {
         let [start_offset, end_offset] = &mut self.buffer_offsets;
         for record in iter_records(records).take_while(|record| record.position <= self.target) {
@@ -268,6 +268,7 @@ impl Reconstruction {
         result.ok()
     }
 
+    #[inline(always)]
     fn accept_data(
         &mut self,
         pages: &mut Pages,
@@ -296,6 +297,7 @@ impl Reconstruction {
     }
 
     /// Applies records for one step, or until one is at or past `end`. Returns their count and their cost.
+    #[inline(always)]
     pub fn apply_records(
         &mut self,
         pages: &mut Pages,

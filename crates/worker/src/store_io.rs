@@ -89,6 +89,7 @@ impl<H: Host> StoreIo<H> {
 
     /// Queues the store's new requests, and gives it those that have finished. It submits nothing,
     /// so it is cheap enough to follow every step.
+    #[inline(always)]
     pub fn exchange_requests(&mut self, store: &mut Store) {
         self.queue_requests(store);
         self.deliver_completions(store);
@@ -98,6 +99,7 @@ impl<H: Host> StoreIo<H> {
         self.failure.take().map_or(Ok(()), Err)
     }
 
+    #[inline(always)]
     fn queue_requests(&mut self, store: &mut Store) {
         while let Some(request) = store.poll_io() {
             self.pending_count += 1;

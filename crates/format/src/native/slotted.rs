@@ -50,6 +50,7 @@ impl Header {
     }
 
     /// Adds `value` to the heap and overwrites the slot at `index`. The caller checks the space.
+    #[inline(always)]
     fn store_entry(&mut self, page: &mut Page, index: usize, key: u64, value: &[u8]) {
         self.slot_count += 1;
         self.heap_bytes += value.len();
@@ -84,6 +85,7 @@ pub fn list_entries(page: &Page) -> impl Iterator<Item = (u64, &[u8])> {
 
 /// Returns the index of the first slot whose key fails `is_before`. The probe sequence is part of
 /// the format, because a byte-range write can leave the slots unsorted.
+#[inline(always)]
 fn search_slots(slots: &[Slot], is_before: impl Fn(u64) -> bool) -> usize {
     let (mut low, mut high) = (0, slots.len());
     while low < high {

@@ -17,25 +17,27 @@ use crate::memory::MemoryGovernor;
 use crate::server::Server;
 use crate::store_files::{StoreFiles, convert_io_kind};
 
-/// A store's request, which the disk queue carries as its buffer. The queue moves it several times,
-/// which costs more than the box.
-struct RequestBuffer(Box<IoRequest>);
+/// A store's request, which the disk queue carries as its buffer. It is boxed because the queue
+/// moves it several times. Only an idle box is empty.
+#[derive(Default)]
+struct RequestBuffer(Box<Option<IoRequest>>);
 
 impl AsRef<[u8]> for RequestBuffer {
     fn as_ref(&self) -> &[u8] {
-        &self.0.buffer
+        &Option::as_ref(&self.0).expect("the box is in use").buffer
     }
 }
 
 impl AsMut<[u8]> for RequestBuffer {
     fn as_mut(&mut self) -> &mut [u8] {
-        &mut self.0.buffer
+        &mut Option::as_mut(&mut self.0).expect("the box is in use").buffer
     }
 }
 
 pub(super) struct MachineHost {
     server: Arc<Server>,
     disk: Disk<RequestBuffer>,
+    idle_buffers: Vec<RequestBuffer>,
     files: StoreFiles,
     reserve_file: Option<File>,
     memory_governor: MemoryGovernor,
@@ -45,6 +47,7 @@ impl MachineHost {
     pub fn new(server: Arc<Server>, files: StoreFiles) -> io::Result<Self> {
         Ok(Self {
             disk: Disk::new(server.engine, get_disk_delay)?,
+            idle_buffers: Vec::new(),
             files,
             reserve_file: None,
             memory_governor: MemoryGovernor::new(&server.own_config, Instant::now())?,
@@ -65,15 +68,18 @@ impl Host for MachineHost {
 
     #[inline]
     fn push_io(&mut self, request: IoRequest) {
+        let IoRequest { file, kind, offset, priority, .. } = request;
+        let mut buffer = self.idle_buffers.pop().unwrap_or_default();
+        *buffer.0 = Some(request);
         let request = Request {
-            file: self.files.get_file(request.file).clone(),
-            operation: convert_io_kind(request.kind),
-            offset: request.offset,
-            priority: match request.priority {
+            file: self.files.get_file(file).clone(),
+            operation: convert_io_kind(kind),
+            offset,
+            priority: match priority {
                 IoPriority::Foreground => Priority::Foreground,
                 IoPriority::Background => Priority::Background,
             },
-            buffer: RequestBuffer(Box::new(request)),
+            buffer,
         };
         match request.operation {
             Operation::Write if is_disk_full() => {
@@ -92,8 +98,11 @@ impl Host for MachineHost {
 
     #[inline]
     fn take_io_completion(&mut self) -> Option<(IoRequest, io::Result<()>)> {
-        let Completion { request, result } = self.disk.take_completion()?;
-        Some((*request.buffer.0, result))
+        let Completion { request: Request { mut buffer, .. }, result } =
+            self.disk.take_completion()?;
+        let request = buffer.0.take().expect("the box is in use");
+        self.idle_buffers.push(buffer);
+        Some((request, result))
     }
 
     fn get_background_backlog(&self) -> usize {

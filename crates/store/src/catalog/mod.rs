@@ -229,6 +229,7 @@ impl Catalog {
     /// Removes what no read at or after `horizon` needs. If that settles the page, returns the
     /// position of its remaining version, which the table then forgets. A page that exists
     /// settles only if that version is also at or before `settle_horizon`.
+    #[inline(always)]
     pub fn expire_page(
         &mut self,
         ordinal: Ordinal,

@@ -294,6 +294,7 @@ impl ActivePage {
     }
 
     /// Removes the first `version_count` older versions, and the runs up to `position`.
+    #[inline(always)]
     pub fn remove_history(
         &mut self,
         version_count: usize,

@@ -80,9 +80,12 @@ pub(crate) fn write_stripe_snapshot(catalog: &Catalog, storage: &mut Storage, st
         if version_count > 0 {
             journal.append_update(&Update::StageHistory(ordinal, HistoryPart::End), io);
         }
-        (page.older_versions[version_count..].iter().copied().map(PageChange::RestoreVersion))
-            .chain(page.runs[run_count..].iter().copied().map(PageChange::RestoreRun))
-            .for_each(|change| journal.append_update(&Update::ChangePage(ordinal, change), io));
+        for &version in &page.older_versions.as_slice()[version_count..] {
+            journal.append_change(ordinal, PageChange::RestoreVersion(version), io);
+        }
+        for &run in &page.runs.as_slice()[run_count..] {
+            journal.append_change(ordinal, PageChange::RestoreRun(run), io);
+        }
     }
 }
 

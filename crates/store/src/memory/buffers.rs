@@ -189,6 +189,8 @@ impl SizeClass {
 pub(crate) struct RecordBuffers {
     classes: [SizeClass; CLASS_COUNT],
     used_bytes: usize,
+    /// One bit for each class. Only a class whose bit is set can need compaction.
+    unchecked_classes: u32,
 }
 
 impl RecordBuffers {
@@ -205,7 +207,7 @@ impl RecordBuffers {
                 used_count: 0,
             }
         });
-        Self { classes, used_bytes: 0 }
+        Self { classes, used_bytes: 0, unchecked_classes: 0 }
     }
 
     /// Returns the size of the blocks that are in use.
@@ -276,8 +278,13 @@ impl RecordBuffers {
         arena: &mut Arena,
         mut relocate: impl FnMut(Ordinal, &dyn Fn(&mut Buffer)),
     ) -> bool {
-        let Some(class) = self.classes.iter_mut().find(|class| class.needs_compaction()) else {
-            return false;
+        let class = loop {
+            let index = self.unchecked_classes.trailing_zeros() as usize;
+            match self.classes.get_mut(index) {
+                None => return false,
+                Some(class) if class.needs_compaction() => break class,
+                Some(_) => self.unchecked_classes &= !(1 << index),
+            }
         };
         let slab_count = class.slabs.len();
         for _ in 0..MAX_COMPACTED_BLOCKS_PER_STEP {
@@ -318,6 +325,7 @@ impl RecordBuffers {
         if old_buffer.get_length() > 0 {
             let class = &mut self.classes[old_buffer.get_class_index()];
             self.used_bytes -= class.block_bytes;
+            self.unchecked_classes |= 1 << class.index;
             class.free_block(arena, old_buffer);
         }
     }

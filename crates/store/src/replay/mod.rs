@@ -412,12 +412,15 @@ pub(crate) fn sample_backlog(pages: &Pages, sample_count: usize) -> Vec<(Positio
 
 /// Makes the next oldest-first replays up to `max_position` cheaper. Returns how many.
 fn prefetch_oldest_pages(pages: &Pages, max_position: Position) -> usize {
-    let entries = pages.backlog.queued_pages.iter_first_entries().take(PREFETCHED_PAGES);
-    let ordinals: ArrayVec<Ordinal, PREFETCHED_PAGES> = entries
-        .take_while(|(position, _)| *position <= max_position)
-        .map(|entry| entry.1)
-        .collect();
-    ordinals.iter().for_each(|ordinal| pages.catalog.table.prefetch_stripe(*ordinal));
-    pages.prefetch_pages(&ordinals);
+    let mut ordinals = ArrayVec::<Ordinal, PREFETCHED_PAGES>::new();
+    for (position, ordinal) in pages.backlog.queued_pages.iter_first_entries() {
+        if position > max_position || ordinals.try_push(ordinal).is_err() {
+            break;
+        }
+        pages.catalog.table.prefetch_stripe(ordinal);
+    }
+    if !ordinals.is_empty() {
+        pages.prefetch_pages(&ordinals);
+    }
     ordinals.len()
 }

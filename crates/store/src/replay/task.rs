@@ -105,6 +105,7 @@ impl ReplayTask {
     }
 
     /// Does one step on the loaded `state`. Returns whether [`Self::start_version`] must follow.
+    #[inline(always)]
     pub fn continue_version(
         &mut self,
         pages: &mut Pages,
@@ -146,6 +147,7 @@ impl ReplayTask {
         is_complete
     }
 
+    #[inline(always)]
     fn add_version(&mut self, pages: &mut Pages, ordinal: Ordinal) {
         let position = self.state.target;
         let content =
@@ -183,6 +185,7 @@ impl ReplayTask {
 }
 
 /// The images of a dense stripe stay together, and a new page that was filled rarely changes again.
+#[inline(always)]
 fn predict_lifetime(pages: &Pages, ordinal: Ordinal) -> ImageLifetime {
     let page = pages.catalog.table.get_active(ordinal).expect("the page has pending records");
     let mut records = iter_records(pages.catalog.get_buffered_records(page));
@@ -211,6 +214,7 @@ fn raise_oldest_pending(pages: &mut Pages, ordinal: Ordinal) {
 
 /// Returns the position of the page's next version: the end of a run if the chain is long, and
 /// otherwise its newest record.
+#[inline(always)]
 fn select_target(pages: &Pages, ordinal: Ordinal) -> Position {
     let page = pages.catalog.table.get_active(ordinal).expect("the page has pending records");
     let spacing_nanos = u64::from(pages.backlog.get_version_spacing_nanos());
@@ -224,6 +228,7 @@ fn select_target(pages: &Pages, ordinal: Ordinal) -> Position {
 }
 
 /// Returns whether reads up to a new version at `position` stay cheap without the latest version.
+#[inline(always)]
 fn is_latest_redundant(pages: &Pages, page: &ActivePage, position: Position) -> bool {
     let is_candidate = page.is_latest_derived && page.latest.position > pages.horizon;
     page.older_versions.last().filter(|_| is_candidate).is_some_and(|previous| {

@@ -173,6 +173,7 @@ impl IoQueue {
     }
 
     /// Starts a write whose data [`Self::get_unwritten_bytes`] finds until it completes.
+    #[inline(always)]
     pub fn push_shared_write(&mut self, file: StoreFile, offset: u64, buffer: AlignedBuffer) {
         let mut handle = self.idle_handles.pop().unwrap_or_default();
         *Arc::get_mut(&mut handle).expect("an idle handle is unique") = buffer;
@@ -221,7 +222,7 @@ impl IoQueue {
         );
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn pop_request(&mut self) -> Option<IoRequest> {
         if !self.new_loads.is_empty() {
             self.group_new_loads();
@@ -276,21 +277,23 @@ impl IoQueue {
 
     fn group_new_loads(&mut self) {
         let mut new_loads = std::mem::take(&mut self.new_loads);
-        new_loads.sort_unstable_by_key(|load| (load.priority as u8, load.file, load.offset));
-        let mut loads = new_loads.drain(..).peekable();
-        while let Some(first) = loads.next() {
+        new_loads.sort_unstable_by_key(|load| {
+            (load.priority as u128) << 72 | (load.file as u128) << 64 | u128::from(load.offset)
+        });
+        let mut loads = &new_loads[..];
+        while let Some(&first) = loads.split_off_first() {
             let get_end = |load: &Load| load.offset + u64::from(load.length);
             let (start, mut end) =
                 (first.offset - first.offset % BLOCK_BYTES as u64, get_end(&first));
             let mut group = SmallVec::from_buf([first]);
-            while let Some(load) = loads.next_if(|load| {
-                (load.priority, load.file) == (first.priority, first.file)
-                    && !(first.is_alone || load.is_alone)
-                    && load.offset <= end + MAX_GAP_BYTES
-                    && get_end(load) <= start + TRANSFER_BYTES as u64
-            }) {
-                end = end.max(get_end(&load));
-                group.push(load);
+            while let [load, later_loads @ ..] = loads
+                && (load.priority, load.file) == (first.priority, first.file)
+                && !(first.is_alone || load.is_alone)
+                && load.offset <= end + MAX_GAP_BYTES
+                && get_end(load) <= start + TRANSFER_BYTES as u64
+            {
+                (end, loads) = (end.max(get_end(load)), later_loads);
+                group.push(*load);
             }
             group[0].is_alone = group.len() == 1;
             let purpose = IoPurpose::Load(self.load_groups.insert(group));
@@ -298,7 +301,7 @@ impl IoQueue {
             self.unfinished_reads.push_back(self.next_sequence);
             self.push_request((purpose, IoKind::Read), first.priority, (first.file, start), buffer);
         }
-        drop(loads);
+        new_loads.clear();
         self.new_loads = new_loads;
     }
 

@@ -61,6 +61,7 @@ impl RunWriter {
     }
 
     /// Writes `records`, which are at most [`TRANSFER_BYTES`] long.
+    #[inline(always)]
     pub fn write_run(
         &mut self,
         records: &[u8],
