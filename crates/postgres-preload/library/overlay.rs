@@ -58,12 +58,15 @@ pub fn read_pages(
     let mut is_cached = cache::read_pages(segment, first_index, &mut pages);
     let is_miss = is_cached.contains(&false);
     read_ahead::record_read(segment, indexes.clone(), page_count, is_miss)?;
-    if is_miss && read_ahead::wait_for_pages(segment.get_page_range(indexes)) {
+    if is_miss && read_ahead::wait_for_pages(segment.get_page_range(indexes.clone())) {
         is_cached = cache::read_pages(segment, first_index, &mut pages);
     }
     read_missing_runs(first_index, &mut pages, &is_cached, |index, pages| {
         read_uncached_pages(segment, index, pages)
     })?;
+    if is_cached.contains(&false) {
+        read_ahead::complete_extent(segment, indexes)?;
+    }
     advance_min_recovery_point();
     Ok(pages.len())
 }

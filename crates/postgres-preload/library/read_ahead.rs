@@ -1,4 +1,4 @@
-//! Has the agent fill the cache ahead of a scan.
+//! Has the agent fill the cache ahead of a scan, and around random misses while a node warms up.
 //!
 //! A backend detects its own ascending reads. The reads of a stream, such as a sequential scan, are
 //! spread over the I/O workers, and PostgreSQL keeps few of them in progress. So each long read of a
@@ -12,11 +12,12 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::mem::ManuallyDrop;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::agent::AgentSocket;
 use crate::descriptor::Segment;
 use crate::message::{MAX_PENDING_READ_AHEADS, PAGE_SOCKET_NAME, PageRange, Request};
-use crate::page_cache::{EXTENT_PAGES, FillTicket, PageKey};
+use crate::page_cache::{EXTENT_PAGES, FillTicket, PageCache, PageKey};
 use crate::scan_detector::ScanDetector;
 use crate::{cache, overlay, postgres};
 
@@ -24,6 +25,9 @@ use crate::{cache, overlay, postgres};
 const MAX_DISTANCE: u32 = 512;
 /// A stream doubles the length of its reads while they are consecutive.
 const MIN_STREAM_READ_PAGES: u64 = 16;
+
+/// A round trip costs as much as about 30 more pages in its reply, so two cost as much as an extent.
+const MIN_WARM_UP_PAGES: usize = 2;
 
 struct Connection {
     socket: AgentSocket,
@@ -67,16 +71,53 @@ fn claim_extents(segment: &Segment, indexes: Range<u64>) -> io::Result<()> {
     for number in indexes.start.div_ceil(extent_pages)..indexes.end / extent_pages {
         let extent = number * extent_pages..(number + 1) * extent_pages;
         let key = segment.get_page_key(extent.end - 1);
-        if !cache.contains_page(key) && cache.get_claims().try_claim(key) {
-            // The agent releases the claim of a request.
-            let result = overlay::start_read_ahead(segment, extent, cache::start_fill());
-            if !matches!(result, Ok(true)) {
-                cache.get_claims().release_claim(key);
-                return result.map(drop);
-            }
+        if !cache.contains_page(key) && request_extent(cache, segment, extent)? == Some(false) {
+            break;
         }
     }
     Ok(())
+}
+
+/// Runs after a miss of the pages at `indexes`. Requests the rest of their extent if it has had
+/// another miss, within the budget that the agent has set.
+pub fn complete_extent(segment: &Segment, indexes: Range<u64>) -> io::Result<()> {
+    let Some(cache) = cache::get_cache() else { return Ok(()) };
+    let (budget, extent_pages) = (cache.get_warm_up_budget(), u64::from(EXTENT_PAGES));
+    let start = indexes.start - indexes.start % extent_pages;
+    let is_cached = |index: &u64| cache.contains_page(segment.get_page_key(*index));
+    if budget.load(Relaxed) == 0
+        || segment.first_page.fork != postgres::MAIN_FORK
+        || indexes.end - indexes.start > 1
+        || (start..start + extent_pages).filter(is_cached).count() < MIN_WARM_UP_PAGES
+    {
+        return Ok(());
+    }
+    // A stream ascends, and all its workers would wait for one extent at a time.
+    let distance = if postgres::is_io_worker() { MAX_DISTANCE.into() } else { 0 };
+    for start in (start..=start + distance).step_by(EXTENT_PAGES as usize) {
+        if request_extent(cache, segment, start..start + extent_pages)? == Some(true) {
+            budget.update(Relaxed, Relaxed, |page_count| page_count.saturating_sub(extent_pages));
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether it has requested pages of `extent`, or `None` if another process has the claim.
+fn request_extent(
+    cache: &PageCache,
+    segment: &Segment,
+    extent: Range<u64>,
+) -> io::Result<Option<bool>> {
+    let key = segment.get_page_key(extent.start);
+    if !cache.get_claims().try_claim(key) {
+        return Ok(None);
+    }
+    // The agent releases the claim of a request.
+    let result = overlay::start_read_ahead(segment, extent, cache::start_fill());
+    if !matches!(result, Ok(true)) {
+        cache.get_claims().release_claim(key);
+    }
+    result.map(Some)
 }
 
 /// Returns the pages to read ahead of this process's scan.

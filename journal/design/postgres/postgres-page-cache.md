@@ -77,6 +77,25 @@ spares page servers a rewrite of each scanned page, and read nodes its invalidat
 
 A detector in each I/O worker cannot work, since each sees a quarter of the reads. Without claims, the others would fetch the same pages again.
 
+## Cold random reads
+
+A miss takes 130-170 us, and stock's read of this disk 55. No cheaper miss closes that gap, but a page in a reply of 64 costs about 5 us. So the second miss
+in an extent requests the rest of it, without waiting. Three runs of each, on 12 reserved CPUs of a busy machine:
+
+| Change | Query | Stock | Before | After |
+|---|---|---|---|---|
+| The second miss requests its extent | 10,000 lookups | 705-864 | 1,754-2,129 | 415-677 |
+| | Bitmap scan | 262-542 | 598-785 | 1,145-1,358 |
+
+The bitmap scan lost, because all I/O workers waited for one extent at a time. A worker now also requests the next eight.
+
+| When | Verdict |
+|---|---|
+| While the cache has unused slots | Rejected by calculation. Uniform reads of 3 TB would fill 64 GB after 1.2 million misses: seven times the page servers' load, from every restarted node at once, for pages that are never read. |
+| **If the database fits in the cache, and for at most its size in each run** | Chosen. The node would fetch those pages anyway, and replay cannot make it fetch them again and again. |
+
+A larger database keeps the cost of single misses. The size is that of the node's metadata snapshot.
+
 ## Not done
 
 - A miss still passes through the agent. A client in each backend would need its own connections, shard map and TLS.

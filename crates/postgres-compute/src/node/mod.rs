@@ -390,6 +390,10 @@ impl ComputeNode {
             ));
         }
         if let Some(cache) = context.page_cache.clone() {
+            // A node at a fixed position may read from the archive, where each page is a request.
+            if !matches!(options.role, Role::FixedPosition(_)) {
+                page_cache::allow_warm_up(&cache, &snapshot.files);
+            }
             tasks.spawn(page_cache::protect_free_space(cache, directory.path.clone()));
         }
         let postmaster = launcher.spawn_postmaster(target, &context)?;

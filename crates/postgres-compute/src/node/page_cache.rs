@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -14,7 +15,7 @@ use surgepage_postgres_preload::page_cache::{PAGE_CACHE_VARIABLE, PageCache};
 
 use super::postmaster::share_files;
 use crate::error::{Result, WithPath, refuse};
-use crate::snapshot::run_blocking;
+use crate::snapshot::{Contents, FileSet, run_blocking};
 
 /// The kernel serializes the buffered writes of one file.
 const DATA_FILE_COUNT: usize = 8;
@@ -46,6 +47,19 @@ pub fn create_cache(directory: &Path, size: Option<ByteSize>) -> Result<Option<A
     }
     // SAFETY: the files are new and have no names.
     Ok(Some(Arc::new(unsafe { PageCache::open(capacity, files) }?)))
+}
+
+/// Lets the node fetch the database of `files` once in whole extents, if all of it fits in `cache`.
+/// Most such pages of a larger one would be evicted unread, and would only load the page servers.
+pub fn allow_warm_up(cache: &PageCache, files: &FileSet) {
+    let lengths = files.values().map(|contents| match contents {
+        Contents::Hole { length } => *length,
+        _ => 0,
+    });
+    let page_count = lengths.sum::<u64>() / PAGE_SIZE as u64;
+    if page_count <= cache.get_capacity().into() {
+        cache.get_warm_up_budget().store(page_count, Relaxed);
+    }
 }
 
 /// Makes the child of `command` inherit `cache`.

@@ -18,6 +18,7 @@ use std::fs::File;
 use std::io;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 pub use self::extent_claims::ExtentClaims;
@@ -111,6 +112,11 @@ impl PageCache {
     /// Returns the extents that are being read ahead for any process.
     pub fn get_claims(&self) -> &ExtentClaims {
         self.index.get_claims()
+    }
+
+    /// Returns how many more pages may be fetched only because their extent has had misses.
+    pub fn get_warm_up_budget(&self) -> &AtomicU64 {
+        self.index.get_warm_up_budget()
     }
 
     /// Returns whether the cache had the page a moment ago.

@@ -57,6 +57,11 @@ impl SharedIndex {
         unsafe { &*self.memory.get_address().cast() }
     }
 
+    pub fn get_warm_up_budget(&self) -> &AtomicU64 {
+        // SAFETY: the budget follows the clock, before the claims.
+        unsafe { &*self.memory.get_address().cast::<AtomicU64>().add(1) }
+    }
+
     pub fn get_claims(&self) -> &ExtentClaims {
         // SAFETY: the claims follow the clock, and zeros are valid for them.
         unsafe { &*self.memory.get_address().byte_add(ALIGNMENT).cast() }

@@ -23,7 +23,7 @@ fn create_start_command(database: &TestDatabase, name: &str, options: &[&str]) -
     command
 }
 
-fn start_node(database: &TestDatabase, name: &str, options: &[&str]) -> Result<NodeProcess> {
+pub fn start_node(database: &TestDatabase, name: &str, options: &[&str]) -> Result<NodeProcess> {
     Ok(NodeProcess::start(create_start_command(database, name, options), &database.installation)?)
 }
 
@@ -37,7 +37,7 @@ fn wait_for_roles(database: &TestDatabase, expected: &str) -> Result<()> {
     })
 }
 
-fn switch_over(database: &TestDatabase, name: &str) -> Result<()> {
+pub fn switch_over(database: &TestDatabase, name: &str) -> Result<()> {
     Ok(run_command(database.create_command("switchover").args(["--timeout=3m", "--to", name]))
         .map(drop)?)
 }
@@ -307,37 +307,5 @@ fn catalog_scan_across_a_promotion_keeps_the_rows_of_a_logical_slot() -> Result<
         "select data from pg_logical_slot_get_changes('s', null, null) where data ~ 'INSERT'";
     assert_eq!(second.endpoint.run_sql(query)?, "table public.t: INSERT: n[integer]:7");
     assert!(format!("{:#}", scan_result.unwrap_err()).contains("canceling statement"));
-    Ok(())
-}
-
-fn count_served_pages(database: &TestDatabase) -> Result<u64> {
-    let status = database.runtime.block_on(database.cluster.create_client()?.get_cluster_status());
-    let servers = status.page_servers.iter().flat_map(|server| &server.status);
-    let workers = servers.flat_map(|server| &server.workers);
-    Ok(workers.flat_map(|worker| worker.reads.latency.counts).sum())
-}
-
-#[test]
-fn successor_has_the_pages_of_the_primary_after_its_promotion() -> Result<()> {
-    const PAGE_COUNT: u64 = 8000;
-    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
-    let options = ["--page-cache-size=256MiB", "-cautovacuum=off"];
-    let first = start_node(&database, "a", &options)?;
-    first.endpoint.run_sql(&format!(
-        "create table t with (fillfactor = 10) as select repeat('x', 900) from generate_series(1, {PAGE_COUNT});
-         vacuum analyze t"
-    ))?;
-    let initial_count = count_served_pages(&database)?;
-    let second = start_node(&database, "b", &options)?;
-    wait_until("the successor has fetched the table", || {
-        Ok(count_served_pages(&database)? >= initial_count + PAGE_COUNT)
-    })?;
-    switch_over(&database, "b")?;
-    assert_eq!(second.endpoint.run_sql("select count(*) from t")?, PAGE_COUNT.to_string());
-    let served_count = count_served_pages(&database)? - initial_count;
-    assert!(
-        served_count < 2 * PAGE_COUNT,
-        "the promotion has discarded pages: {served_count} reads"
-    );
     Ok(())
 }

@@ -42,3 +42,4 @@ mod unsupported_wal;
 mod visibility_map;
 mod wal_consumers;
 mod wal_switch;
+mod warm_up;
