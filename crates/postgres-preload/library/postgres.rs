@@ -99,6 +99,24 @@ pub struct DecodedRecord {
     pub blocks: [DecodedBlock; 0],
 }
 
+impl DecodedRecord {
+    /// Returns a record without pages or an origin, which borrows `main_data`.
+    pub fn new((resource_manager, info): (u8, u8), xid: u32, main_data: &mut [u8]) -> Self {
+        Self {
+            _queue_and_length: [0; _],
+            transaction_id: xid,
+            _previous_record: 0,
+            info,
+            resource_manager,
+            _checksum_and_origin: [0; _],
+            main_data: main_data.as_mut_ptr(),
+            main_data_bytes: main_data.len() as u32,
+            max_block_id: -1,
+            blocks: [],
+        }
+    }
+}
+
 /// `XLogReaderState`.
 #[repr(C)]
 pub struct WalReader {

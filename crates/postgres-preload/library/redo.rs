@@ -98,7 +98,7 @@ unsafe extern "C" fn redo_record(reader: *mut WalReader) {
 
 /// # Safety
 /// `reader` must be the argument of a redo function.
-unsafe fn replay_or_skip_record(reader: *mut WalReader) {
+pub unsafe fn replay_or_skip_record(reader: *mut WalReader) {
     // SAFETY: the startup process passes its reader, whose decoded record is private to it and has
     // `max_block_id + 1` blocks.
     let (record, end, kind, blocks) = unsafe {
@@ -144,7 +144,7 @@ unsafe fn replay_or_skip_record(reader: *mut WalReader) {
         // An in-place update also carries cache invalidations.
         if (kind != HEAP_INPLACE || is_database_missing(first_tag.locator))
             && (try_skip_record(tags.clone(), end)
-                || (evict_to_avoid_fetch(blocks) && try_skip_record(tags, end)))
+                || (evict_to_avoid_fetch(blocks, tags.clone()) && try_skip_record(tags, end)))
         {
             return;
         }
@@ -268,19 +268,21 @@ fn try_skip_record(tags: impl Iterator<Item = BufferTag> + Clone, end: u64) -> b
     }
 }
 
-/// Evicts the present ones of `blocks` if redo would have to fetch another, and returns whether it
-/// evicted them all. Replay is serial, whereas queries fetch in parallel and only what they need.
-fn evict_to_avoid_fetch(blocks: &[DecodedBlock]) -> bool {
+/// Evicts the present ones of `tags` if redo would have to fetch one of `blocks`, and returns whether
+/// it evicted them all. Replay is serial, whereas queries fetch in parallel and only what they need.
+fn evict_to_avoid_fetch(
+    blocks: &[DecodedBlock],
+    tags: impl Iterator<Item = BufferTag> + Clone,
+) -> bool {
     const BKPBLOCK_WILL_INIT: u8 = 0x40;
-    let blocks = blocks.iter().filter(|block| block.is_in_use);
     let needs_fetch = |block: &DecodedBlock| {
         block.flags & BKPBLOCK_WILL_INIT == 0
             && !block.applies_image
             && find_buffer(&block.tag).is_none()
     };
-    blocks.clone().count() > 1
-        && blocks.clone().any(needs_fetch)
-        && blocks.filter_map(|block| find_buffer(&block.tag)).all(evict_buffer)
+    tags.clone().count() > 1
+        && blocks.iter().filter(|block| block.is_in_use).any(needs_fetch)
+        && tags.filter_map(|tag| find_buffer(&tag)).all(evict_buffer)
 }
 
 /// Writes and evicts the shared `buffer` unless it is pinned, and returns whether it did.

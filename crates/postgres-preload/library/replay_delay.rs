@@ -41,6 +41,12 @@ pub fn register_startup_process() {
     });
 }
 
+/// Returns whether PostgreSQL waits before it replays a commit.
+pub fn are_commits_delayed() -> bool {
+    // SAFETY: only this process and its signal handler change the variable.
+    unsafe { (&raw const recovery_min_apply_delay).read_volatile() > 0 }
+}
+
 /// Runs periodically during recovery.
 pub fn apply_pending_promotion() {
     let (shared, is_pending) = (get_shared_state(), Path::new(PENDING_PROMOTION_PATH).exists());

@@ -3,8 +3,12 @@
 //! After the redo of one record, the following ones in the reader's WAL page are examined in place.
 //! A run of them is skipped as [`crate::redo`] skips one: the read position passes it, and its pages
 //! leave the cache, while the buffer mapping locks of all those pages are held and none is present.
+//!
+//! Simple commits do not end a run, so that a page of many transactions needs one lookup. They are
+//! replayed in order after it. Until then their transactions appear to be in progress, as they do to
+//! any older snapshot. A record that could invalidate a snapshot ends the run.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::ffi::c_int;
 use std::slice;
 use std::sync::atomic::Ordering::SeqCst;
@@ -12,21 +16,27 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::cache::invalidate_skipped_pages;
 use crate::conflict::find_snapshot_conflict;
 use crate::page_cache::PageKey;
-use crate::postgres::{self, BufferTag, LockMode, Opaque, PaddedLock, WalReader};
-use crate::redo::{HEAP_INPLACE, extend_fork, get_mapping_lock, is_remote_fork, open_relation};
+use crate::postgres::{self, BufferTag, DecodedRecord, LockMode, Opaque, PaddedLock, WalReader};
+use crate::redo::{
+    HEAP_INPLACE, extend_fork, get_mapping_lock, is_remote_fork, open_relation,
+    replay_or_skip_record,
+};
+use crate::replay_delay::are_commits_delayed;
 use crate::shared::{get_catch_up_end, get_shared_state};
 use crate::visibility_map::{clears_map_bits, get_map_tag};
 use crate::wal_control::set_replay_end;
-use crate::wal_record::WalRecord;
+use crate::wal_record::{MAX_SIMPLE_COMMIT_BYTES, WalRecord, contains_commit};
 
 const WAL_PAGE_BYTES: u64 = 8192;
 /// Each page holds a lock, for which a query that loads another page of its partition waits.
-const MAX_RUN_PAGES: usize = 12;
+const MAX_RUN_PAGES: usize = 32;
+const MAX_RUN_COMMITS: usize = 16;
 
 unsafe extern "C" {
     static mut standbyState: c_int;
 
     safe fn AdvanceNextFullTransactionIdPastXid(xid: u32);
+    safe fn GetOldestTransactionIdConsideredRunning() -> u32;
     fn LWLockConditionalAcquire(lock: *mut PaddedLock, mode: LockMode) -> bool;
     safe fn RecordKnownAssignedTransactionIds(xid: u32);
     fn smgrnblocks_cached(relation: Opaque, fork: c_int) -> u32;
@@ -45,8 +55,18 @@ enum Obstacle {
     RunMustEnd,
 }
 
+/// A simple commit that a run has passed.
+#[derive(Clone, Copy, Default)]
+struct Commit<'a> {
+    end: u64,
+    kind: (u8, u8),
+    xid: u32,
+    main_data: &'a [u8],
+}
+
 /// Consecutive records that are not yet published as skipped.
-struct Run {
+struct Run<'a> {
+    reader: *mut WalReader,
     /// The end of the last record.
     end: u64,
     /// Before the node has caught up, every record is skipped and no page is locked.
@@ -54,6 +74,12 @@ struct Run {
     pages: [PageKey; MAX_RUN_PAGES],
     locks: [*mut PaddedLock; MAX_RUN_PAGES],
     page_count: usize,
+    /// The low bits of the pages' block numbers, which spare most searches of `pages`.
+    block_mask: u128,
+    commits: [Commit<'a>; MAX_RUN_COMMITS],
+    commit_count: usize,
+    /// The newest transaction id of the records, unless PostgreSQL already knows it.
+    new_xid: Option<u32>,
 }
 
 /// Advances `reader` past the records after its current one that need no redo.
@@ -77,11 +103,22 @@ pub unsafe fn skip_following_records(reader: *mut WalReader) {
     }
     let catch_up_end = get_catch_up_end().unwrap_or_default();
     let mut run = Run {
+        reader,
         end,
         is_catching_up: end < catch_up_end,
         pages: Default::default(),
         locks: Default::default(),
         page_count: 0,
+        block_mask: 0,
+        commits: Default::default(),
+        commit_count: 0,
+        new_xid: None,
+    };
+    // No present or later snapshot has an older xmin. It takes a lock, as `record_transaction` does.
+    let oldest_xmin = LazyCell::new(|| GetOldestTransactionIdConsideredRunning());
+    // A catalog's record can also invalidate logical slots.
+    let may_conflict = |(horizon, is_catalog): (u32, bool)| {
+        is_catalog || (horizon != 0 && horizon.wrapping_sub(*oldest_xmin).cast_signed() >= 0)
     };
     let mut record_pages = Default::default();
     while let Some(wal) = page.get((run.end - page_start) as usize..)
@@ -91,15 +128,21 @@ pub unsafe fn skip_following_records(reader: *mut WalReader) {
         && record.pages.iter().all(|page| is_remote_fork(page.fork as c_int))
         && (run.is_catching_up
             || (record.kind != HEAP_INPLACE
-                && find_snapshot_conflict(record.kind, record.main_data).is_none()))
+                && !find_snapshot_conflict(record.kind, record.main_data)
+                    .is_some_and(may_conflict)))
     {
+        // PostgreSQL gets the last commit, from which it takes `pg_last_xact_replay_timestamp`.
+        let is_commit = record.is_simple_commit()
+            && !are_commits_delayed()
+            && wal.get(record.aligned_bytes..).is_some_and(contains_commit);
+        if record.pages.is_empty() && !is_commit {
+            break;
+        }
         // Recording an id also records all earlier ones.
         if record.xid != 0
             && (known_xid == 0 || record.xid.wrapping_sub(known_xid).cast_signed() > 0)
         {
-            run.publish_records();
-            record_transaction(record.xid);
-            known_xid = record.xid;
+            (run.new_xid, known_xid) = (Some(record.xid), record.xid);
         }
         let mut result = run.add_pages(&record);
         if let Err(Obstacle::RunMustEnd) = result {
@@ -112,6 +155,10 @@ pub unsafe fn skip_following_records(reader: *mut WalReader) {
         }
         start = run.end;
         run.end += record.aligned_bytes as u64;
+        if is_commit {
+            let WalRecord { kind, xid, main_data, .. } = record;
+            run.add_commit(Commit { end: run.end, kind, xid, main_data });
+        }
     }
     run.publish_records();
     // SAFETY: this is the state in which the reader would be after it had returned the last record.
@@ -157,7 +204,15 @@ fn is_inside_fork(page: &PageKey) -> bool {
     })
 }
 
-impl Run {
+impl<'a> Run<'a> {
+    fn add_commit(&mut self, commit: Commit<'a>) {
+        self.commits[self.commit_count] = commit;
+        self.commit_count += 1;
+        if self.commit_count == MAX_RUN_COMMITS {
+            self.publish_records();
+        }
+    }
+
     /// Adds every page that `record` changes. It neither waits nor performs I/O.
     fn add_pages(&mut self, record: &WalRecord) -> Result<(), Obstacle> {
         let clears_map = !self.is_catching_up && clears_map_bits(record.kind, record.main_data);
@@ -176,7 +231,11 @@ impl Run {
     #[inline(always)]
     fn add_page(&mut self, page: &PageKey) -> Result<(), Obstacle> {
         let mut pages = self.pages[..self.page_count].iter().rev();
-        if self.is_catching_up || pages.any(|other| other.block == page.block && other == page) {
+        let block_bit = 1 << (page.block % u128::BITS);
+        if self.is_catching_up
+            || (self.block_mask & block_bit != 0
+                && pages.any(|other| other.block == page.block && other == page))
+        {
             return Ok(());
         }
         let tag = BufferTag::from(*page);
@@ -195,13 +254,18 @@ impl Run {
             }
         }
         (self.pages[self.page_count], self.locks[self.page_count]) = (*page, lock);
-        self.page_count += 1;
+        (self.page_count, self.block_mask) = (self.page_count + 1, self.block_mask | block_bit);
         Ok(())
     }
 
-    /// Moves the read position past the records, and releases their pages.
+    /// Moves the read position past the records, releases their pages, and replays their commits.
     fn publish_records(&mut self) {
+        // No holder of the locks that this takes waits for a buffer mapping lock.
+        if let Some(xid) = self.new_xid.take() {
+            record_transaction(xid);
+        }
         let page_count = std::mem::take(&mut self.page_count);
+        self.block_mask = 0;
         // A base backup's WAL ends there, and must cover every page that it has read.
         set_replay_end(self.end);
         if page_count > 0 {
@@ -211,6 +275,30 @@ impl Run {
                 // SAFETY: this process holds the lock.
                 unsafe { postgres::LWLockRelease(lock) };
             }
+        }
+        for commit in &self.commits[..std::mem::take(&mut self.commit_count)] {
+            // SAFETY: the run has the argument of a redo function, and holds no lock now.
+            unsafe { commit.replay(self.reader) };
+        }
+    }
+}
+
+impl Commit<'_> {
+    /// # Safety
+    /// `reader` must be the argument of a redo function. Its `record_end` changes.
+    unsafe fn replay(&self, reader: *mut WalReader) {
+        #[repr(align(8))]
+        struct AlignedData([u8; MAX_SIMPLE_COMMIT_BYTES]);
+        let mut buffer = AlignedData([0; _]);
+        let main_data = &mut buffer.0[..self.main_data.len()];
+        main_data.copy_from_slice(self.main_data);
+        let mut record = DecodedRecord::new(self.kind, self.xid, main_data);
+        // SAFETY: the redo of a commit reads only these two fields, and keeps no pointer.
+        unsafe {
+            let original_record = (&raw mut (*reader).record).replace(&raw mut record);
+            (*reader).record_end = self.end;
+            replay_or_skip_record(reader);
+            (*reader).record = original_record;
         }
     }
 }

@@ -6,9 +6,13 @@ const HEADER_BYTES: usize = 24;
 const CRC_OFFSET: usize = 20;
 /// Only a few kinds of record, such as those of a bulk load, name more pages.
 pub const MAX_PAGE_COUNT: usize = 4;
+/// The longest main data of a record that [`WalRecord::is_simple_commit`].
+pub const MAX_SIMPLE_COMMIT_BYTES: usize = 20;
+const COMMIT: (u8, u8) = (1, 0x00);
+const COMMIT_WITH_FLAGS: (u8, u8) = (1, 0x80);
 
 /// A record whose CRC is valid.
-pub struct WalRecord<'a> {
+pub struct WalRecord<'wal, 'pages> {
     /// Its length, with the padding before the next record.
     pub aligned_bytes: usize,
     /// The id of its transaction, or 0.
@@ -18,16 +22,17 @@ pub struct WalRecord<'a> {
     /// The resource manager's id and the high bits of `xl_info`.
     pub kind: (u8, u8),
     /// The data that belongs to no page.
-    pub main_data: &'a [u8],
+    pub main_data: &'wal [u8],
     /// The pages that it names.
-    pub pages: &'a [PageKey],
+    pub pages: &'pages [PageKey],
+    has_only_main_data: bool,
 }
 
-impl<'a> WalRecord<'a> {
+impl<'wal, 'pages> WalRecord<'wal, 'pages> {
     /// Decodes the record at the start of `wal`. Returns `None` if it is incomplete or invalid, if it
-    /// names no page or too many, or if the CPU cannot compute its CRC.
+    /// names too many pages, or if the CPU cannot compute its CRC.
     #[inline(always)]
-    pub fn decode(wal: &'a [u8], pages: &'a mut [PageKey; MAX_PAGE_COUNT]) -> Option<Self> {
+    pub fn decode(wal: &'wal [u8], pages: &'pages mut [PageKey; MAX_PAGE_COUNT]) -> Option<Self> {
         const MAX_BLOCK_ID: u8 = 32;
         const HAS_IMAGE: u8 = 0x10;
         const IS_SAME_RELATION: u8 = 0x80;
@@ -68,13 +73,13 @@ impl<'a> WalRecord<'a> {
             }
         }
         let (checked_header, crc) = header.split_first_chunk()?;
-        if page_count == 0
-            || input.len() != data_bytes + main_bytes
+        if input.len() != data_bytes + main_bytes
             || compute_crc(body, checked_header)?.to_le_bytes() != crc
         {
             return None;
         }
         Some(Self {
+            has_only_main_data: body.len() == 2 + main_bytes,
             aligned_bytes: length.next_multiple_of(8),
             xid: u32::from_le_bytes(header.as_chunks().0[1]),
             previous_start: u64::from_le_bytes(header.as_chunks().0[1]),
@@ -83,6 +88,33 @@ impl<'a> WalRecord<'a> {
             pages: &pages[..page_count],
         })
     }
+
+    /// Returns whether this is a commit with nothing but its time and at most its database. It
+    /// has no subtransaction, file, lock, invalidation or origin.
+    pub fn is_simple_commit(&self) -> bool {
+        const XACT_XINFO_HAS_DBINFO: [u8; 4] = 1_u32.to_le_bytes();
+        self.has_only_main_data
+            && match (self.kind, self.main_data.len()) {
+                (COMMIT, 8) => true,
+                (COMMIT_WITH_FLAGS, MAX_SIMPLE_COMMIT_BYTES) => {
+                    self.main_data[8..12] == XACT_XINFO_HAS_DBINFO
+                }
+                _ => false,
+            }
+    }
+}
+
+/// Returns whether the whole records at the start of `wal` include a commit, by their headers.
+pub fn contains_commit(mut wal: &[u8]) -> bool {
+    while let Some(length) = wal.first_chunk().map(|bytes| u32::from_le_bytes(*bytes) as usize)
+        && (HEADER_BYTES..=wal.len()).contains(&length)
+    {
+        if [COMMIT, COMMIT_WITH_FLAGS].contains(&(wal[17], wal[16] & 0xf0)) {
+            return true;
+        }
+        wal = wal.get(length.next_multiple_of(8)..).unwrap_or_default();
+    }
+    false
 }
 
 fn take_bytes<const LENGTH: usize>(input: &mut &[u8]) -> Option<[u8; LENGTH]> {
@@ -164,6 +196,37 @@ mod tests {
                 .concat();
         let crc = compute_crc(&body, header.as_array().unwrap()).unwrap();
         [&header[..], &crc.to_le_bytes(), &body].concat()
+    }
+
+    fn build_commit(info: u8, body: &[u8]) -> Vec<u8> {
+        let length = (HEADER_BYTES + body.len()) as u32;
+        let header = [&length.to_le_bytes()[..], &[7; 12], &[info, 1, 0, 0]].concat();
+        let crc = compute_crc(body, header.as_array().unwrap()).unwrap();
+        [&header[..], &crc.to_le_bytes(), body].concat()
+    }
+
+    #[test]
+    fn commit_is_simple_only_with_its_time_and_database() {
+        let add_flags = |flags: u8| [&[255, 20][..], &[9; 8], &[flags, 0, 0, 0], &[5; 8]].concat();
+        let time = [&[255, 8][..], &[9; 8]].concat();
+        let time_and_origin = [&[253, 1, 0][..], &time].concat();
+        for (info, body, expected) in [
+            (0x00, &time, true),
+            (0x80, &add_flags(0x01), true),
+            // With one subtransaction, with exclusive locks, with an origin, and an abort.
+            (0x80, &add_flags(0x02), false),
+            (0x80, &add_flags(0x41), false),
+            (0x00, &time_and_origin, false),
+            (0x20, &time, false),
+        ] {
+            let (bytes, pages) = (build_commit(info, body), &mut Default::default());
+            assert_eq!(WalRecord::decode(&bytes, pages).unwrap().is_simple_commit(), expected);
+            let mut wal = build_record();
+            wal.resize(wal.len().next_multiple_of(8), 0);
+            wal.extend(bytes);
+            assert_eq!(contains_commit(&wal), info != 0x20);
+            assert!(!contains_commit(&wal[..wal.len() - 1]));
+        }
     }
 
     #[test]

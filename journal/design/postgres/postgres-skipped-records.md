@@ -16,8 +16,8 @@ invalidated the cache, again for each record. PostgreSQL's share alone allowed o
 | The agent removes records from the stream | It does not know which pages are in buffers at replay time, and the node's WAL must stay whole for standbys and a promotion. |
 | **The redo hook reads on in the reader's WAL page** | Chosen. It decodes only headers, and moves the reader past a run of records. |
 
-A run holds the mapping locks of up to 12 pages, so a page costs one lookup and one invalidation however many records it has. It never waits
-for a lock. PostgreSQL still gets commits, records with a snapshot conflict, those that cross a WAL page, and any with a page in buffers.
+A run holds the mapping locks of up to 32 pages, so a page costs one lookup and one invalidation however many records it has. It never waits
+for one of those locks. PostgreSQL still gets records that may conflict with a snapshot, those that cross a WAL page, and any with a page in buffers.
 
 - The CRC is checked, for 5-12% of the time. When its receiver has failed, recovery reads `pg_wal` past the received end.
 - `replayEndRecPtr` moves before the read position. A base backup's WAL ends there, and would otherwise end before its pages.
@@ -38,17 +38,46 @@ The first two rows ran while the machine was at its busiest, and the last compar
 The sync was a bug. Before a node evicts a page that replay has changed, PostgreSQL writes the control file, by its absolute path, and the
 library took any such path for a file that outlasts the node. It showed only on a node whose queries had loaded pages: replay fell to 70-88 MB/s.
 
+## Small transactions
+
+pgbench's WAL replayed at 139-254 MB/s. Each sixth record is a commit, which ended a run, so almost every record needed its own lookup and invalidation.
+
+Alternating runs differed by 50% at a load average of 90. So several read nodes with different libraries received one backlog of 82-107 MB while paused, and
+their startup processes then replayed it at the same time on one CPU. Figures are MB for each CPU second, and compare only within a row. Queries had loaded 200 rows before each backlog.
+
+| Change | WAL | Before | After | Kept |
+|---|---|---|---|---|
+| Commits are replayed after their run, instead of ending it | pgbench | 247, 173, 203 | 262, 180, 210 | Yes |
+| With that, a pruning joins a run if its horizon precedes every snapshot | pgbench | 216, 267, 277 | 287, 345, 371 | Yes |
+| Runs of 32 pages instead of 12 | pgbench | 287, 345, 371 | 304, 361, 382 | Yes |
+| A mask of block numbers before the search of the run's pages | pgbench | 280, 248, 311, 245 | 292, 251, 320, 257 | Yes |
+| A prefetch of the cache's bucket | pgbench | 292, 251, 320, 257 | 302, 262, 336, 268 | No: 4% for an intrinsic and a read outside the lock |
+| The first four together | pgbench | 210, 179, 220, 165 | 292, 251, 320, 257 | |
+| | Bulk settlement | 669, 625 | 638, 592 | |
+| An eviction includes the visibility map pages that a record only implies | Bulk settlement, with such a page in buffers | 96, 92 | 876, 608 | Yes |
+
+- The wrong guess was that commits alone ended the runs. Each transaction also pruned a page, which was a snapshot conflict.
+- A late commit is safe, because its transaction looks in progress meanwhile, as it does to any older snapshot. The oldest xmin includes it, so no pruning passes it.
+- The last commit in the received part of a WAL page goes through PostgreSQL. After the hook, PostgreSQL takes `pg_last_xact_replay_timestamp` from the record that it passed in.
+  With `recovery_min_apply_delay`, every commit does.
+- The last row was a bug that the benchmark's first backlog never shows. An update that clears one map bit locks the map pages of both its heap pages, but names one.
+  The other was never evicted, so redo fetched every heap page that followed.
+- Rejected: a shared filter of the pages that may be present. On a warm node the changed pages are the present ones, and its bits could never be cleared.
+
 ## What stands in the way
 
-With bulk settlement the profile is flat: decoding and CRCs 30%, reading the WAL 9%.
+Two libraries with wrong results give the floors for pgbench's WAL. They ran in turn with the code before the table above, which had 187, 263 and 247.
 
-pgbench's WAL does not reach 400 MB/s, and PostgreSQL is not the limit. A node with 32 MB of buffers replayed 254, 174 and 139 MB/s of a backlog in its `pg_wal`,
-against 138, 61 and 39 before, while the machine's load doubled and queries loaded more pages. In the last run the library had 34% of the samples, its lookups and locks 23%, PostgreSQL 27% and the kernel 13%.
-Each sixth record is a commit, which ends a run, so almost every record needs its own lookup and invalidation.
+| Floor | MB for each CPU second |
+|---|---|
+| PostgreSQL's own reader and its commits, with no redo or check of any page | 321, 386, 286 |
+| Runs without any lookup or invalidation, ending at each commit | 299, 391, 430 |
 
-Untried: a shared filter of the pages that may be in buffers or in the cache, which a reader sets before it takes the read position. A record
-that misses the filter would need no lock, lookup or invalidation.
+So PostgreSQL's own replay does not reach 400 MB/s of such WAL on this CPU, and the library is now about level with it. Lookups and invalidations are still 40% of the samples, most of it
+cache misses and atomic instructions. With bulk settlement the profile is flat.
 
 ## Test
 
 `page_cache::read_pages_after_skipped_run` updates 400 cached pages, and returns a stale sum if either path omits its invalidation.
+
+`skipped_runs` fails if every pruning joins a run, if one commit in 50 is dropped, or if the last commit joins a run.

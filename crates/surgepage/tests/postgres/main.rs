@@ -29,6 +29,7 @@ mod replaced_primary;
 mod retention;
 mod settings;
 mod signals;
+mod skipped_runs;
 #[path = "../cluster/small_disk.rs"]
 mod small_disk;
 mod stream;
