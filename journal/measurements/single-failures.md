@@ -20,3 +20,23 @@ idle-priority loops that keep the virtual CPUs from halting, and had under 1%. T
 
 Unexplained there: seconds of 29 and 40 ms just after a slow disk ended, and one each of 33 ms at a crash and 47 ms after the faults.
 One of the three runs with the paced release had 20 slow seconds from the slow disk on, and its load generator was 9 ms late at p99.
+
+## The second in which the log leader is killed
+
+It had a read p99 of 6 to 16 ms, while a paused leader cost 2 to 3. The report's stalls of each load thread named the cause: 3 to 13 ms without any wait in the run queue, and a p99 inside the servers of 0.3 ms.
+A thread's twelve clients all connect to the new leader at once, and their TLS handshakes ran back to back, ahead of every read. The same happened when the killed replica returned.
+
+| Option | Verdict |
+|---|---|
+| Handshakes on tokio's blocking threads | Not built. They inherit the caller's pinning, and a thousand connections would start hundreds of threads. |
+| A lock that admits one handshake for each turn of the runtime | Not built. A runtime that is no longer polled would hold it for the others of its thread. |
+| **After each step, a thread runs its other tasks for half as long** | Chosen, on the connecting side. It has no state but one time for each thread. |
+
+`month-end.toml` with a burst of 30 s, at `--scale 0.12 --data-scale 0.0004 --page-servers 4 --no-archive --tls`, in memory on 12 reserved CPUs. Each run has three kills and one pause of the leader, and the builds alternated.
+
+| | Worst second's read p99, ms | Write outage of a kill, s |
+|---|---|---|
+| Before | 13.4 (an earlier run); 7.1; 9.8 | 0.03 to 0.06 |
+| After | 2.4; 6.7 | 0.03 to 0.05 |
+
+The 6.7 ms is one return of the replica, in which each load thread also had about 980 page faults. Every other second of those two runs was under 2.5 ms.

@@ -44,3 +44,16 @@ after, alternating on a busy VM. `pulse.toml` had no pushback in one run of the 
 The first guess did name a real gap. A copy that throttles writers has 12.5% headroom, but needed 19% to rejoin after a
 restart, and outside the set it could only lose more. It now needs 3%, as after a silence. A copy that came back with
 less stayed outside for the rest of the overload, until it could [slow writers](recovery-in-overload.md).
+
+## The remaining failures
+
+They are the log that the survivor lacks when the other copy fails. The same reproduction, with a 100 ms queue on the link and 0.3.0:
+
+| The link is limited | Failed reads | The survivor lacked |
+|---|---|---|
+| At the kill, three runs on reserved CPUs | 0; 0; 0 | The slowest second's p99 was 1.8, 1.7 and 1.1 s, against the read timeout of 2 s. |
+| 2 s before it, one run on overloaded CPUs | 12,334 | 8.7 MB, and writers were stopped for 3 s while it caught up. |
+
+In the first case the backlog is what writers add in the 250 ms until the dead copy counts as silent, and until the limit has found the link's rate. So a slightly worse start fails a few reads, as in the earlier runs.
+In the second, one slow copy must not slow writers, so its backlog has no bound but the lag bound. No rate limit can help afterwards: the missing log must cross the link.
+`copy_with_a_congested_link_is_within_the_read_timeout_when_the_other_fails` is the expected failure. A third copy, or moving the slow server's shards, would lift it.

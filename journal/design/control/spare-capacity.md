@@ -53,7 +53,22 @@ Repair and moves do not take what a burst needs, except for a repair [in an over
 
 | Condition | Effect |
 |---|---|
-| New shards would fill a serving worker's core past 80%, or a burst fills its disk that far | They wait, and `status` shows `repair_deferred`. The archive or the untrimmed log keeps the data safe. A server that you add takes them over. Nothing waits while any shard is unavailable. |
-| In a burst, either end of a copy is 85% busy or falls behind | The copy slows, down to 2 MB/s for each worker, with the same status. |
-| Otherwise, either end is that busy or its read p99 is over 2 ms | It slows to 16 MB/s. |
+| New shards would fill a serving worker's core past 80%, or its replay misses its pace on a busy core or disk | They wait, and `status` shows `repair_deferred`. The archive or the untrimmed log keeps the data safe. A server that you add takes them over. Nothing waits while any shard is unavailable. |
+| In a burst, either end of a copy is 85% busy or misses its pace of replay | The copy slows, down to 2 MB/s for each worker, with the same status. |
+| Otherwise, either end is that busy or more of its reads take over 2 ms than before | It slows to 16 MB/s. |
 | Neither | Up to 100 MB/s to a worker that serves reads, and 2 GB/s to one that does not. |
+
+## A rebuild in a long burst
+
+On [22 machines](../../measurements/where-the-time-goes-on-many-machines.md), a rebuild in a rated burst took 636 s against a limit of 9, on servers that were a quarter busy. The status samples show three causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A lag above 0.875 of the bound counted as saturation, which leaves 2 MB/s. But the pace of replay has no margin above 0.85, so in a long burst the lag drifts towards the due lag of 0.9. | The median lag went from 0.82 to 0.88, and 7 to 13 of 15 servers reported a slow copy. | A copy yields when replay misses its pace, or above 0.91. The pace regains a margin of 8% between 0.855 and 0.88. |
+| A read p99 above 2 ms held the rate at 16 MB/s, but those machines never reach 2 ms. | The nearly idle cluster's p99 was 35 ms. | A copy yields when the late fraction exceeds 1% plus twice that before the copy. |
+| A disk that had a request for 80% of the time deferred new shards. | Four or five servers at first. | It defers them only while replay also misses its pace. |
+
+The reproduction has four one-core servers with 2 ms added to every disk operation, 1.8 GB of pages in memory, 7 MB/s and 5,000 reads a second, and one server destroyed. Each survivor copies 300 MB.
+It took 22 s before and 4 s after, against 3 s at the cap of 100 MB/s. Neither run had pushback, and the burst's read p99 was 3.9 and 3.6 ms. That is one pair, on six reserved CPUs, and the changes were not measured apart.
+
+Not built: keeping the lag at 0.7 on idle servers, as slack for a disk that stalls. It would cost about 7% more images, and its gate on late reads would close on just those disks.
