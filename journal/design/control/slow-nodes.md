@@ -154,3 +154,32 @@ A leader that is short of CPU for any other reason stays. Each leader change in 
 | The same, on later code | 2.4% | All saved, no failed read, 0.33 s, no pushback. From 2 s into a fault, 8 of 72 seconds had a commit p99 of 10 to 57 ms. |
 | 30 minutes of `repeated-bursts.toml --scale 0.03` | 6.2% | No election and no `slow_copy`. 87 s of pushback, not traced. |
 | `overload.toml`, with 46 s of pushback | 4.7% | No election and no `slow_copy`. |
+
+## A copy that sleeps while it falls behind
+
+On many machines, one server that was under half busy set every writer's rate. A worker whose disk is slow, or whose host delays its wake-ups, waits for completions: the background
+window then shrinks to three or four requests, and that wait counts as idle time. The rule also could hardly hold among many servers. Every one of 15 peers had to be under 40% busy, and
+outside its throttled range, which in a long burst some never were.
+
+| Option | Verdict |
+|---|---|
+| Report steal, as the log replicas do | Rejected. It needs a new field, and covers neither a slow disk nor another process on the core. |
+| Exclude any copy that throttles alone, and see whether the others keep up | Rejected. At the full bound the answer takes minutes, in which a general overload has single copies. |
+| **Report utilization in the existing field** | Chosen. It is the higher of the core's and the disk's busy fraction, without the replay that a longer lag would avoid, and 1 while replay misses its pace. |
+| A larger window when its latency is not its own queue | Not built. Workers that share a device would each take the others' queue for the device's latency. |
+
+A copy at 85% is excluded if each of its shards has a copy under 75% while writers are not slowed, since that copy then shows that it takes the offered log. Once writers are slowed, the limit is 50%.
+A peer may be 30% into its throttled range. A disk with a quota looks idle up to that quota, so it can cause one exclusion in a general overload. The leader then remembers the log rate without that copy, and
+for 60 s excludes it again only below 70% of that rate.
+
+Four one-core servers, records of 25 us at 4.9 MB/s and 3,500 reads a second, in memory on six reserved CPUs. One server was stopped for three quarters of every 8 ms, for 22 s. One pair of runs:
+
+| | Pushback, s | Log saved | Read p99, ms | Failed reads |
+|---|--:|--:|--:|--:|
+| Before | 20.4 | 99.0% | 2.3 | 0 |
+| After | 0 | 100% | 2.1 | 0 |
+
+With 5 ms added to one server's operations on a real disk, pushback was 0.6 s before and 0.2 s after, and with 7 ms none in either. Our first three starvations, with cheap records, showed nothing: clients moved
+their reads away, and the rest of the core sufficed.
+
+**Not solved.** Any two servers share a shard, so only one slow server can be excluded, and none while shards have one copy. An excluded copy that stays slow reaches its bound, and then serves no new position.
