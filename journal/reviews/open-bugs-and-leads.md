@@ -19,8 +19,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 These need a real device, a shaped link, dedicated cores or many machines, and were not run again.
 
 - The rated load does not hold (../measurements/rated-load.md). One run on a starved host failed 3.5 million reads.
-- A worker can block in `io_uring_enter` if other workers or processes take the device's tags first (`disk/src/ring.rs`). Injected disk faults do not block there.
-- With one copy down and the other's link congested, 3 and 91 reads failed in two of five runs. See ../design/control/receive-lag.md.
+- With one relay's link capped, 150 servers had 2.8 s of pushback (../measurements/where-the-time-goes-on-many-machines.md).
 - A core that can answer 136,000 reads a second answered 87,000 of 100,000 (../design/client/read-overload.md).
 
 ## Remaining cases of fixed bugs
