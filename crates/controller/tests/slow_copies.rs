@@ -202,8 +202,8 @@ fn exclusion_ends_within_a_second_if_it_overloads_rate_limited_disks() {
 
 #[test]
 fn overload_of_rate_limited_disks_that_look_idle_excludes_a_copy_only_once() {
-    let other = Disk { capacity: 850, full_rates: [Some(3000); 2], ..HEALTHY };
-    let disks = [Disk { capacity: 800, ..DISK_BOUND }, other, other];
+    let other = Disk { capacity: 550, full_rates: [Some(3000); 2], ..HEALTHY };
+    let disks = [Disk { capacity: 500, ..DISK_BOUND }, other, other];
     let outcome = run_simulation(|second, _| if second < 55 { disks } else { [HEALTHY; 3] });
     assert_eq!(outcome.exclusion_count, 1, "{outcome:?}");
 }

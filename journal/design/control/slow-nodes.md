@@ -170,7 +170,8 @@ outside its throttled range, which in a long burst some never were.
 
 A copy at 85% is excluded if each of its shards has a copy under 75% while writers are not slowed, since that copy then shows that it takes the offered log. Once writers are slowed, the limit is 50%.
 A peer may be 30% into its throttled range. A disk with a quota looks idle up to that quota, so it can cause one exclusion in a general overload. The leader then remembers the log rate without that copy, and
-for 60 s excludes it again only below 70% of that rate.
+for 60 s excludes it again only below 70% of that rate. The first version of that hold never acted, and its test passed without it: the copy began to pace writers before the rate was
+recorded, and a filter of 2 s still held the unthrottled rate. Removing the hold to check the test showed both.
 
 Four one-core servers, records of 25 us at 4.9 MB/s and 3,500 reads a second, in memory on six reserved CPUs. One server was stopped for three quarters of every 8 ms, for 22 s. One pair of runs:
 

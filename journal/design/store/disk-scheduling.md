@@ -50,4 +50,4 @@ So 4 ms is not shown. The next suspects are the target of 1.5 ms, which still ap
 
 A later run of 0.3.0 had 650 MB of pages, was offered 200 MB/s for 50 s, and saved 72, with the clients on reserved CPUs too. Builds still shared the disk. No read failed.
 The clients' p99 was 18 ms in the first half and 2.4 in the second. Five seconds were over 4 ms, at 9 to 50, and in each the probe outside the servers saw a stall of 14 to 42 ms.
-In the other 45 it was 1.7 to 3.8 ms. So the steady queue is within the target, and what remains are stalls of the whole device. Whether our 500 MB/s or the builds caused them is unknown.
+In the other 45 it was at most 3.8 ms. So the steady queue is within the target, and what remains are probably stalls of the whole device. Whether our 500 MB/s or the builds caused them is unknown.

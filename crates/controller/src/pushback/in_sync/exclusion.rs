@@ -115,6 +115,15 @@ impl InSyncSet {
     ) -> Option<bool> {
         let latest_report = &mut self.workers[index].report;
         (latest_report.disk, latest_report.cpu) = (report.disk, report.cpu.as_deref().copied());
+        // Early in an exclusion, the overload may be the one that the worker itself has caused.
+        let has_long_exclusion = (self.exclusions.get(&report.worker))
+            .is_some_and(|(start_time, _)| now >= *start_time + MIN_EXCLUSION_DURATION);
+        if self.recovery.is_pacing(report.worker)
+            || (has_long_exclusion && self.recovery.is_overloaded())
+        {
+            latest_report.overload_rate =
+                Some((now + OVERLOAD_HOLD_DURATION, self.recovery.get_log_rate()));
+        }
         let is_comparable = report.is_serving && now >= latest_report.recovery_hold_time;
         if self.workers[index].is_in_sync || !is_comparable {
             self.exclusions.remove(&report.worker);
@@ -129,10 +138,6 @@ impl InSyncSet {
             self.exclusions.insert(report.worker, (now, fault));
             return Some(false);
         };
-        if self.recovery.is_overloaded() && now >= start_time + MIN_EXCLUSION_DURATION {
-            self.workers[index].report.overload_rate =
-                Some((now + OVERLOAD_HOLD_DURATION, self.recovery.get_log_rate()));
-        }
         let may_rejoin = if self.workers[index].report.receive_lag.get_lag() >= MIN_THROTTLED_LAG {
             false
         } else if self.find_fault(now, index, disk).is_some()

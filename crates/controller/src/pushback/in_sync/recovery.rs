@@ -36,6 +36,9 @@ const DELAY_FILTER_SECONDS: f64 = 1.0;
 
 const RATE_FILTER_SECONDS: f64 = 2.0;
 
+/// By the start of an overload, this filter has forgotten the rate before the first delays.
+const LOG_FILTER_SECONDS: f64 = 0.5;
+
 /// A copy's rate is measured in windows of this duration. It advances with its commits, so a window
 /// ends at a step, or else after twice the duration.
 const WINDOW_DURATION: Duration = Duration::from_millis(750);
@@ -135,7 +138,7 @@ impl RecoveryPacer {
         self.delay_fraction.get_ratio() <= Some(ENDING_DELAY_FRACTION)
     }
 
-    /// Returns the log's recent bytes per second.
+    /// Returns the log's recent bytes per second while no copy that catches up limited it.
     pub fn get_log_rate(&self) -> f64 {
         self.log_rate.get_ratio().unwrap_or(0.0)
     }
@@ -162,7 +165,9 @@ impl RecoveryPacer {
         let min_fraction =
             if self.is_overloaded { ENDING_DELAY_FRACTION } else { STARTING_DELAY_FRACTION };
         self.is_overloaded = self.delay_fraction.get_ratio() > Some(min_fraction);
-        self.log_rate.add_sample(byte_count as f64, seconds, seconds / RATE_FILTER_SECONDS);
+        if self.limit.is_none() {
+            self.log_rate.add_sample(byte_count as f64, seconds, seconds / LOG_FILTER_SECONDS);
+        }
         if self.copies.is_empty() {
             self.member_rate = SmoothedRatio::default();
         } else if self.limit.is_none() {
