@@ -6,9 +6,9 @@ Models ran these on one 32-core machine that other work kept at a load average o
 
 | Simulation | Result |
 |---|---|
-| `--moves`, 10,000 seeds at d07e2321 | No violation in 12,745 forced recoveries, 12,805 moves, 3,923 copies and 3,954 lost archives |
-| `--failover`, 10,000 seeds at d07e2321 | No violation in 53,811 takeovers |
-| The whole cluster | 8,487 seeds so far, with the failures below. |
+| `--moves`, 10,000 seeds at d07e2321 and at eb29e0ed | No violation in 12,745 forced recoveries, 12,805 moves, 3,923 copies and 3,954 lost archives |
+| `--failover`, 10,000 seeds at d07e2321 | No violation in 53,811 takeovers. A repetition at eb29e0ed was stopped unfinished after 200 s. |
+| The whole cluster | 10,000 seeds ran on the cores of 1770c04f, with the corrected reader. Four failed an outdated check, and pass with its correction. 1,801 seeds then passed at eb29e0ed. |
 
 An optimized build takes about 0.7 s of CPU time for a seed of the whole cluster. It aborts at a violation, so each seed ran in its own process.
 `moves.rs` requires the planted bugs `ServeAtAnyAddress` and `ServeBeforeOwnerChange` to be caught, and `seeds.rs` `IgnoreOriginTerm`.
@@ -21,7 +21,7 @@ Any change to a core gives a seed another run, so these repeat only at their com
 |---|---|---|
 | 1,967 and 3,844 at d07e2321 | No progress | [A bug of the forced recovery](../bugs/log/bug-forced-recovery-counts-superseded-proofs.md). |
 | 2,605 at d07e2321 | A read fails beside a healthy copy. | **The simulated reader was wrong.** A forced recovery lost shard map 6, and the new epoch reached another map 6. The reader compared only versions, so it asked a paused and a drained server. The client prefers the current epoch's map. Both now call `ShardMapId::supersedes`, and the seeds of CI must reach a reused version. |
-| 2,537 and 3,353 | A worker has less history than the horizon. | **The check was outdated.** With an archive, a worker drops history once a writer has waited a second for memory. The check now allows that only with an archive, and while under a quarter of the store's memory is free. |
+| 2,537, 3,353, 5,041 and 8,657 at 1770c04f | A worker has less history than the horizon. | **The check was outdated.** With an archive, a worker drops history once a writer has waited a second for memory. The check now allows that only with an archive, and while under a quarter of the store's memory is free. |
 
 The first guess for seed 2,605 was the client's round, which waits for a silent copy for `position_wait_timeout` and one more second before it looks for a newer map.
 That is so, but no newer map would have come. A drained server also refuses an unreceived position as `not_yet_received`, not as `wrong_server`. Both only delay a client with an outdated map.
@@ -94,6 +94,8 @@ The others were not run against 0.2.0. "Fault model" is [that section](../../doc
 **All 533 reads began in the second in which the schedule kills every node.** The first page server listened again about 2.1 s after the kill, and was current 0.1 s later. A read of `bench` times out after 2 s,
 so those of the first 0.4 s failed: 514 on a refused connection, and 19 on a server that was catching up. The other five faults failed no read.
 A run at d07e2321 had 372 such errors, but its time series was not kept.
+
+At eb29e0ed every answer of all three runs was right again: 580,368 pages, 8,898 transactions and 580,199 pages. The last run failed 169 reads, all in that same second.
 
 ## Automatic failover at full length
 
