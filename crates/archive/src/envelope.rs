@@ -13,6 +13,7 @@
 //! own log. Any other object has the version that created its archive.
 
 use std::cell::RefCell;
+use std::io::Cursor;
 
 use bytes::{Buf, BufMut, Bytes};
 use object_store::path::Path;
@@ -74,21 +75,29 @@ impl Envelope {
     /// Like [`Self::append_plain`], but compresses `body` if that makes it smaller. Releases up to
     /// 0.2.0 cannot read the result.
     pub fn append_compressed(self, output: &mut Vec<u8>, body: &[u8], path: &Path) {
-        let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(body));
-        let frame = frame.expect("the buffer has the largest size of a frame");
-        let lengths = [frame.len(), body.len()].map(u32::try_from);
-        match lengths {
+        let (start, frame_start) = (output.len(), output.len() + COMPRESSED_HEADER_BYTES);
+        output.reserve(COMPRESSED_HEADER_BYTES + zstd::zstd_safe::compress_bound(body.len()));
+        output.resize(frame_start, 0);
+        let mut frame = Cursor::new(&mut *output);
+        frame.set_position(frame_start as u64);
+        let frame_bytes = COMPRESSOR
+            .with_borrow_mut(|compressor| compressor.compress_to_buffer(body, &mut frame))
+            .expect("the buffer has the largest size of a frame");
+        match [frame_bytes, body.len()].map(u32::try_from) {
             [Ok(stored), Ok(original)]
-                if frame.len() + 8 < body.len() - body.len() / MIN_SAVING_DIVISOR =>
+                if frame_bytes + 8 < body.len() - body.len() / MIN_SAVING_DIVISOR =>
             {
                 let checksum = compute_pair_checksum(self.id.as_bytes(), body);
                 let envelope = Self { version: COMPRESSED_VERSION, ..self };
-                output.put_slice(&envelope.build_header(path, checksum));
-                output.put_u32_le(stored);
-                output.put_u32_le(original);
-                output.put_slice(&frame);
+                let mut header = &mut output[start..frame_start];
+                header.put_slice(&envelope.build_header(path, checksum));
+                header.put_u32_le(stored);
+                header.put_u32_le(original);
             }
-            _ => self.append_plain(output, body, path),
+            _ => {
+                output.truncate(start);
+                self.append_plain(output, body, path)
+            }
         }
     }
 

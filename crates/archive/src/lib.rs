@@ -59,6 +59,7 @@ mod segment_name;
 mod selected_pages;
 mod shard_log;
 mod shard_tasks;
+mod shared_segments;
 mod snapshot;
 mod source;
 mod spill_file;

@@ -6,6 +6,7 @@ use surgepage_protocol::shard::ShardSet;
 
 use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
 use crate::record_spill::RecordSpill;
+use crate::shared_segments::{SharedSegment, Sharing};
 use crate::{
     Archive, ArchiveError, Batch, ReconstructOptions, SEGMENT_BYTES, SegmentRange, StoredSegment,
 };
@@ -23,7 +24,8 @@ impl Archive {
             batches.push(batch.clone());
             Ok(())
         };
-        visit_batches(self, range, range.end.bytes_since(range.start), push_batch).await?;
+        visit_batches(self, range, range.end.bytes_since(range.start), Sharing::None, push_batch)
+            .await?;
         Ok(batches)
     }
 }
@@ -74,7 +76,7 @@ pub async fn download_segments(
         split_batch(&*options.format, batch, spill)?;
         spill.check_writes()
     };
-    visit_batches(archive, range, buffer_bytes, push_batch).await
+    visit_batches(archive, range, buffer_bytes, Sharing::Process, push_batch).await
 }
 
 pub(crate) fn split_batch(
@@ -92,6 +94,7 @@ pub(crate) async fn visit_batches(
     archive: &Archive,
     SegmentRange { start: mut cursor, end }: SegmentRange,
     buffer_bytes: u64,
+    sharing: Sharing,
     mut visit: impl FnMut(&Batch) -> Result<(), ArchiveError>,
 ) -> Result<(), ArchiveError> {
     let mut previous = None::<(StoredSegment, Vec<Batch>)>;
@@ -114,11 +117,12 @@ pub(crate) async fn visit_batches(
         let read_count = (read_count as usize).clamp(1, MAX_SMALL_REQUESTS_IN_FLIGHT);
         let mut next_starts =
             Vec::from_iter(segments.iter().skip(1).map(|segment| segment.range.start)).into_iter();
-        let reads = segments
-            .into_iter()
-            .map(|segment| async move { (segment, archive.read_segment(segment).await) });
+        let reads = segments.into_iter().map(|segment| async move {
+            let shared = SharedSegment::new(archive, segment, sharing);
+            (segment, shared.read_batches().await, shared)
+        });
         let mut segments = stream::iter(reads).buffered(read_count);
-        while let Some((segment, result)) = segments.next().await {
+        while let Some((segment, result, _shared)) = segments.next().await {
             let next_start = next_starts.next();
             let mut current = match result {
                 // The next segment, of another uploader, holds the same records.

@@ -4,7 +4,7 @@
 //! in the segment's name hides it from every reader.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::BufMut;
 use object_store::PutMode;
@@ -15,6 +15,13 @@ use tokio::task::JoinHandle;
 
 use crate::log_segment::{MAX_UNSTAMPED_UPLOAD_SPAN_BYTES, MAX_UPLOAD_SPAN_BYTES};
 use crate::{Archive, ArchiveError, SEGMENT_BYTES, SegmentRange, SegmentStamp, envelope};
+
+/// More compressions than this rarely overlap.
+const MAX_FREE_BUFFER_COUNT: usize = 4;
+
+/// The buffers of segments that have been compressed. The page faults of a new one would take half
+/// of the time of the thread that fills it.
+type FreeBuffers = Arc<Mutex<Vec<Vec<u8>>>>;
 
 /// Collects consecutive saved batches into a segment.
 #[derive(PartialEq, Eq)]
@@ -28,7 +35,13 @@ pub struct SegmentBuilder {
 impl SegmentBuilder {
     /// Returns an empty segment that follows `start`.
     pub fn new(start: Position) -> Self {
-        let bytes = [&[0; envelope::HEADER_BYTES][..], &start.0.to_le_bytes()].concat();
+        Self::with_buffer(start, Vec::new())
+    }
+
+    fn with_buffer(start: Position, mut bytes: Vec<u8>) -> Self {
+        bytes.clear();
+        bytes.put_bytes(0, envelope::HEADER_BYTES);
+        bytes.put_u64_le(start.0);
         Self { stamp: None, range: SegmentRange { end: start, start }, bytes }
     }
 
@@ -58,13 +71,24 @@ pub struct LogUploader {
     /// The end of each segment in flight, in log order.
     uploads: VecDeque<(Position, JoinHandle<Result<(), ArchiveError>>)>,
     write_permits: Arc<Semaphore>,
+    free_buffers: FreeBuffers,
 }
 
 impl LogUploader {
     /// Creates an uploader that continues from `archived`, a result of [`Archive::find_log_end`].
     pub fn new(archive: Archive, archived: Position) -> Self {
-        let write_permits = Arc::new(Semaphore::new(archive.backend.get_max_writes_in_flight()));
-        Self { archive, archived, uploads: VecDeque::new(), write_permits }
+        // A store that takes parallel writes gets twice as many segments as the log's rate needs, so
+        // that the uploads catch up after a stall. See journal/design/archive/slow-requests.md.
+        let write_count = archive.backend.get_max_writes_in_flight();
+        let segment_count = if write_count > 1 { 2 * write_count } else { 1 };
+        let write_permits = Arc::new(Semaphore::new(segment_count));
+        Self {
+            archive,
+            archived,
+            uploads: VecDeque::new(),
+            write_permits,
+            free_buffers: FreeBuffers::default(),
+        }
     }
 
     /// Returns the position up to which every upload has finished.
@@ -74,7 +98,8 @@ impl LogUploader {
 
     /// Returns an empty segment that follows the last submitted one.
     pub fn start_segment(&self) -> SegmentBuilder {
-        SegmentBuilder::new(self.get_submitted_end())
+        let buffer = self.free_buffers.lock().expect("no holder of the lock panics").pop();
+        SegmentBuilder::with_buffer(self.get_submitted_end(), buffer.unwrap_or_default())
     }
 
     /// Starts the upload of `segment`, once a connection is free and the oldest upload in flight is
@@ -91,8 +116,9 @@ impl LogUploader {
             let result = self.wait_for_uploads(Position::MAX).await;
             return Err(result.expect_err("only a failed upload closes the semaphore"));
         };
+        let free_buffers = self.free_buffers.clone();
         let upload = async move {
-            let result = archive.write_segment(segment, PutMode::Create).await;
+            let result = archive.write_segment(segment, PutMode::Create, free_buffers).await;
             result.inspect_err(|_| permit.semaphore().close())
         };
         self.uploads.push_back((range.end, tokio::spawn(upload)));
@@ -124,13 +150,14 @@ impl LogUploader {
 impl Archive {
     /// Replaces a damaged segment. `segment` must have its stamp, so that it gets the same name.
     pub async fn replace_segment(&self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
-        self.write_segment(segment, PutMode::Overwrite).await
+        self.write_segment(segment, PutMode::Overwrite, FreeBuffers::default()).await
     }
 
     async fn write_segment(
         &self,
         SegmentBuilder { stamp, range, mut bytes }: SegmentBuilder,
         mode: PutMode,
+        free_buffers: FreeBuffers,
     ) -> Result<(), ArchiveError> {
         let path = range.to_path(stamp);
         let envelope = self.get_envelope(&path);
@@ -140,6 +167,10 @@ impl Archive {
             let compress = tokio::task::spawn_blocking(move || {
                 let mut object = Vec::new();
                 envelope.append_compressed(&mut object, &bytes[envelope::HEADER_BYTES..], &path);
+                let mut buffers = free_buffers.lock().expect("no holder of the lock panics");
+                if buffers.len() < MAX_FREE_BUFFER_COUNT {
+                    buffers.push(bytes);
+                }
                 object
             });
             bytes = compress.await.map_err(object_store::Error::from)?;

@@ -59,6 +59,8 @@ pub use witness::get_witness_path;
 /// Only copies of a large batch reach this size. The heap does not retain them.
 const LARGE_BLOCK_BYTES: i32 = 8 << 20;
 
+const UPLOAD_THREAD_COUNT: usize = 2;
+
 /// The longest that a leader delays its exit to hand over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -172,7 +174,12 @@ async fn serve_replica(
 
 /// Starts archiving and placement, whose steps are too long for the network threads.
 fn spawn_background_thread(handle: LogHandle) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // The workers hash and send the segments, while the thread below fills the next one.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(UPLOAD_THREAD_COUNT)
+        .thread_name("log-upload")
+        .enable_all()
+        .build()?;
     let run_tasks = async move {
         let run_archive = async {
             if let Some(config) = &handle.get_config().archive {

@@ -52,6 +52,25 @@ A pin in a bucket's replica does not reach the original's retention, so the runb
 
 [docs/archive.md](../../../docs/archive.md#speed) has the current figures, and [loading.md](loading.md) the rebuild.
 
+### Three runs of each line
+
+These are from a build without LTO, on 20 CPUs that other work kept at a load average of 60 to 130. Every page and query result was checked.
+
+| Step | Runs |
+|---|---|
+| `branch create` to the first page, 0.3 and 15 GB, s | 2.1, 2.2, 2.2; 2.6, 2.6, 2.4 |
+| `restore`, the same | 2.4, 2.4, 2.4; 2.9, 2.7, 3.3 |
+| `branch create --at` to a PostgreSQL query, 0.3 and 1.6 GB, s | 11.5, 12.4, 9.0; 9.2, 9.7, 11.2 |
+| `restore --at`, the same | 10.6, 7.9, 8.8; 12.4, 9.7, 10.8 |
+| 200 old reads with empty caches after 0.1 and 1 GB of log, p99, ms | 166, 153, 167; 225, 209, 252 |
+| Their p50 | 135, 130, 136; 166, 161, 169 |
+| The first page after a wipe, s | 0.39 to 0.52 |
+
+Ten times the log adds 32 ms to the median, which is between one and two requests. Half of the PostgreSQL runs miss their 10 s on this busy machine. The command takes 3.4 to 4.9 s of that, and the chain of requests below has a floor of 3.4 s.
+
+Each runbook was followed with PostgreSQL, TLS and an S3 source, and gave the expected rows. For the lost site, the nodes ran as processes instead of units, from a copy of the archive.
+The first query came after 6.9 s, and only a row from just before the loss was missing.
+
 A command's time is its chain of requests: about 170 in series for PostgreSQL at a time. Overlapping the independent ones took `branch create` from 1.85 to 1.2 s, and with PostgreSQL from 4.1-4.3 to 3.8 s.
 Three replicas claimed a new archive at once, and SeaweedFS delayed one of the conflicting writes by 2 s; followers now wait 100 ms. Together that took a branch's first query from 11.1 to 9.0 s, in one run each.
 A wrong step: the check of the source ran beside that of the position without being cancelled, and listed log directories up to position 2^64.
@@ -93,17 +112,19 @@ The index's builder sorts only its own window of those batches, so the sorter no
 ### A month's bill
 
 Extrapolated for 104 TB of log, 3 TB of pages, seven days and 8 servers, at assumed prices: $23 for each of the first 50 TB and then $22, $5 for a million writes or listings, and $0.40 for a million reads.
-The log's requests are from one run of 1.2 GB each: 833 writes or listings and 656 reads for each GB in 0.2.0, and 1,338 and 924 now. The second ran at 21 MB/s instead of 38, so its polling is overstated.
+The log's requests are from one run each, at 38 and 40 MB/s: 833 writes or listings and 656 reads for each GB in 0.2.0, and 615 and 506 now, with 50 ms for each request.
+Most are polls, so they follow time: a run at 21 MB/s with 20 ms had 28 charged writes a second against 25, and the table takes 28. An earlier table scaled that run by bytes, and overstated them by $340.
+The throttle changes when the index is written, not how often.
 
 | Dollars | 0.2.0 | Now, if data halves | Now, if incompressible |
 |---|---|---|---|
 | Storage: 24 TB of log, 30 of snapshots, and 24 of index | 1,240 | 900 | 1,770 |
-| The log's requests | 460 | 730 | 730 |
+| The log's requests | 460 | 390 | 390 |
 | Snapshots and the scrub | 140 | 160 | 160 |
 | The index, written 4.1 times | 0 | 380 | 760 |
-| Total | 1,840 | 2,170 | 3,420 |
+| Total | 1,840 | 1,830 | 3,080 |
 
-Nine tenths of the log's charged writes are listings, by which the three replicas check the owner and each other's uploads.
+Four fifths of the log's charged writes are listings, by which the three replicas check the owner and each other's uploads.
 
 ## Failures found
 
@@ -123,9 +144,25 @@ shard moves, three generations of branches, and `--no-wait` restores of the thre
 - With the parent's archive unmounted, a branch answered `corrupt`, and suggested `archive create`.
 - A PostgreSQL branch had its parent's subscriptions enabled. The catalog is in the pages, so `branch create` sets `max_logical_replication_workers = 0` instead.
 
+### Three generations under faults
+
+`archive::generations` runs a parent, its branch and that branch's branch as processes, with 64, 5 and 23 shards and a retention of 3 s. Each takes its own writes and truncations through six faults: a page server or the log's leader is killed or paused,
+both page servers are wiped, or every node is killed. The checker compares every page, and a model the file sizes. The child is then detached and expires its own log. Deleting the grandchild leaves no file in its archive, and no pinned object in the child's.
+25 seeds passed, at a load average of 40 to 110. It found no bug.
+
+| Neon's bug | Test |
+|---|---|
+| Collection ignored stopped branches (#9308) | `generations`: both branches are down while a restarted parent expires their position. |
+| A stale object removed a live pin (#9791) | `repeated_creation_of_an_expired_branch_keeps_its_pin`, `deleting_a_branch_frees_its_space_and_keeps_the_pin_of_another` |
+| The parent was read at the branch's position (#7412) | `generations`, `three_generations_stay_exact_through_retention_and_detaching` |
+| A branch opened before its parent reached the position (#4170) | `generations`: each branch is made at the unarchived end of the log, and starts while its parent is killed. |
+| Two cutoffs (#10052); a read raced compaction (#10543) | `generations` reads at the retention's start during passes; `reader_outlives_merges_and_retention` |
+| Inherited slots (#5898, #11073) | `branch_neither_consumes_nor_drops_the_slot_of_its_parents_subscription`, and the same for a restore |
+
 ## What remains
 
-1. **Measurements.** The reference run on a real disk and an idle machine. No test of the project runs three generations of branches under faults on processes.
+1. **The index's cost.** It takes about 20 CPU seconds for each gigabyte of small records, and one thread builds each level. On S3, one server indexed and merged about 13 MB/s with one run in flight and about 30 with four.
+   That is near the normal log's rate at best. So a burst of 420 GB stays partly unindexed for hours, and old reads inside it scan its segments.
 2. **Large archives.** List manifests from the newest known name on, and put their page lists in a block of their own. `check_sources` should take the index's word for the log that it holds.
    A root has all of its run's truncations. One server merges a 1 TiB run, which a restart repeats.
 3. **Loading** from the runs: see [loading.md](loading.md).

@@ -29,8 +29,29 @@ They shared 12 or 16 CPUs of a busy 2.1 GHz Intel VM. Hedging and the wider wind
 
 The first figure of each "after", and the 288, are from the development profile. One more run at 700 printed no result; its error was not kept.
 
-**The goal at 350 is met, and that at 700 is missed.** In a profile at 700, the uploader's thread was 59% busy, the store took 2.7 cores, and a fifth of the CPUs was idle. With 20 uploads in
-flight, 288 MB/s means 0.58 s for each, against the 0.19 s that sized the window. Compression also holds a connection's permit. More connections are the next thing to try.
+That met the goal at 350, and missed the one at 700. The guess was too few connections, or compression inside a connection's permit.
+
+## Twice the rated log
+
+SeaweedFS alone, on twelve idle 2.1 GHz CPUs, takes objects of 4.26 MB at 726, 1,000 and 882 MB/s over 8, 20 and 60 connections, for 11 CPU seconds a gigabyte. The log needs 355 MB/s of that, and so four of the twelve CPUs.
+The first limit was the uploader's thread. It was 75% busy, and waited for the disk for the rest. Half of its time went to the page faults of each new 8 MiB buffer, and a quarter to SHA-256.
+
+The runs take 9 s, since these replicas do not trim and all files are in memory. The second half shows the rate once the uploads have begun; above the log's rate, they are catching up. The log saved 686 to 698 MB/s.
+
+| Uploader | Archived, MB/s | In the second half | Longest lag, s |
+|---|---|---|---|
+| Before (10 s) | 395 | 448 | 4.3 |
+| Two threads hash and send | 370 | 584 | 4.3 |
+| Instead, segment buffers are reused | 526 | 650 | 2.2 |
+| Both | 440 | 731 | 4.1 |
+| **Both, and 40 connections instead of 20** | 635, 664, 605 | 753, 803, 712 | 1.7, 1.4, 1.9 |
+| The same, in a run whose log saved only 611 MB/s | 361 | 666 | 4.2 |
+| The same at 350 MB/s, for 18 s | 341 | 350 | 1.5 |
+
+Every row after the first also compresses into the object, without a copy. Stalls are random, so single runs rank the changes only roughly. Compression stays inside the permit, which also bounds its memory: 40 segments take 170 to 340 MB.
+
+**The uploads now keep up with 700 MB/s, with little to spare, in runs of 9 s.** Three runs with these changes fell 4 s behind in their first half, which was not traced. A request's class is first hedged after 1 s and then 2 s, and a standby takes over after 3 s.
+The next limit is the span of 560 MiB, 0.8 s of this log, which a hedged upload nearly uses up. Readers assume it, so it is part of the format.
 
 ## Checksums and keys
 

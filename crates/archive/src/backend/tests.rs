@@ -58,7 +58,7 @@ async fn log_uploads_overlap_and_wait_for_no_other_request() -> anyhow::Result<(
     // The clock is simulated.
     let byte_rate =
         (u64::from(SEGMENT_COUNT) * SEGMENT_BYTES) as f64 / start_time.elapsed().as_secs_f64();
-    assert!(byte_rate > 700e6, "{byte_rate}");
+    assert!(byte_rate > 1400e6, "{byte_rate}");
     Ok(())
 }
 

@@ -10,6 +10,7 @@ use super::cache::CacheKey;
 use super::unindexed_log::UnindexedLog;
 use crate::log_download::visit_batches;
 use crate::page_index::{EntryList, Key, LogSorter, RunName, SortedEntries, SortedLog};
+use crate::shared_segments::Sharing;
 use crate::{ArchiveError, Batch, SEGMENT_BYTES, SegmentRange, StoredSegment};
 
 /// A superseded run outlives this age of a listing.
@@ -148,7 +149,7 @@ impl PageReader {
             batches.push(batch.clone());
             Ok(())
         };
-        visit_batches(&self.archive, range, SEGMENT_BYTES, push_batch).await?;
+        visit_batches(&self.archive, range, SEGMENT_BYTES, Sharing::None, push_batch).await?;
         UnindexedLog::new(self.get_format(), batches)
     }
 

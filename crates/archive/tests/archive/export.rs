@@ -32,7 +32,8 @@ async fn create_with_log() -> Result<Fixture> {
     Ok(fixture)
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// With one thread, the tasks of the first export cannot end before the second has started.
+#[tokio::test]
 async fn only_one_of_two_concurrent_exports_succeeds() -> Result<()> {
     let fixture = create_with_log().await?;
     let (first, second) = tokio::join!(export_records(&fixture, 30), export_records(&fixture, 90));

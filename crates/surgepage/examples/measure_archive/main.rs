@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use clap::Parser;
 use fastrand::Rng;
 use surgepage_archive::{
@@ -42,6 +43,15 @@ struct Arguments {
     log_mb: u64,
     #[arg(long, default_value_t = 300)]
     read_count: usize,
+    /// How often every page server is wiped
+    #[arg(long, default_value_t = 1)]
+    rebuild_count: u32,
+    /// Time no branch and no restore
+    #[arg(long)]
+    no_copies: bool,
+    /// The memory_limit of a page server for each worker
+    #[arg(long, default_value = "512MiB")]
+    memory_per_core: ByteSize,
     #[arg(long, default_value_t = 2)]
     page_servers: u32,
     #[arg(long, default_value_t = 1)]
@@ -94,7 +104,12 @@ async fn main() -> Result<()> {
         source.wait_until_ready(TIMEOUT).await?;
         measurement.write_log(&source).await?;
         measurement.time_old_reads(&source).await?;
-        measurement.time_rebuild(&source).await?;
+        for _ in 0..measurement.arguments.rebuild_count {
+            measurement.time_rebuild(&source).await?;
+        }
+    }
+    if measurement.arguments.no_copies {
+        return Ok(());
     }
     measurement.time_new_cluster(&source, &["branch", "create"]).await?;
     source.kill_all();
@@ -116,7 +131,7 @@ impl Measurement {
     fn create_cluster(&self, name: &str) -> Result<LocalCluster> {
         let (workers_per_server, defaults) =
             (self.arguments.cores_per_server, ClusterLayout::default());
-        let memory_limit = defaults.memory_limit * workers_per_server;
+        let memory_limit = self.arguments.memory_per_core * workers_per_server;
         let page_server_count = self.arguments.page_servers;
         let layout =
             ClusterLayout { page_server_count, workers_per_server, memory_limit, ..defaults };

@@ -7,6 +7,7 @@ use super::{check_copied_primary, save_record_after, shut_down_node};
 use crate::harness::{TestDatabase, wait_until};
 
 const LIST_SUBSCRIPTIONS: &str = "select subname, subenabled, subslotname from pg_subscription";
+const LIST_SLOTS: &str = "select slot_name from pg_replication_slots";
 
 #[test]
 fn branch_neither_consumes_nor_drops_the_slot_of_its_parents_subscription() -> Result<()> {
@@ -36,6 +37,7 @@ fn check_subscription_of_copy(subcommand: &[&str]) -> Result<()> {
          alter database template1 set default_transaction_read_only = on; {}",
         format_subscription("s")
     ))?;
+    primary.endpoint.run_sql("select pg_create_physical_replication_slot('standby', true)")?;
     let position = save_record_after(&primary, "")?;
     shut_down_node(&mut primary)?;
     publisher.endpoint.run_sql("insert into t values (10)")?;
@@ -45,6 +47,8 @@ fn check_subscription_of_copy(subcommand: &[&str]) -> Result<()> {
         assert_eq!(copy.endpoint.run_sql(&script)?, "s|f|");
         copy.endpoint.run_sql(&format!("drop subscription s; {}", format_subscription("own")))?;
         let primary = database.start_node(&[])?;
+        assert_eq!(primary.endpoint.run_sql(LIST_SLOTS)?, "standby");
+        assert_eq!(copy.endpoint.run_sql(LIST_SLOTS)?, "");
         wait_until("the source has the published row", || {
             Ok(primary.endpoint.run_sql("select sum(n) from t")? == "11")
         })?;
