@@ -159,3 +159,31 @@ One run each, without a wrong page or a lost record.
 **The question.** Run 1's samples show that all of its 112 s of pushback, except 6 s at the start, fell in the ten minutes with single copies, when no slow server can be excluded.
 The [rebuild](../design/control/spare-capacity.md#a-rebuild-in-a-long-burst) and the [exclusion](../design/control/slow-nodes.md#a-copy-that-sleeps-while-it-falls-behind) have changed since.
 Does the same run now save all its log and fail no read? One machine cannot tell, since it has neither the disk space nor disks that slow down one at a time. The smallest cluster is that of run 1.
+
+The options, roles and sizes were those of run 1, with an optimized build without link-time optimization and without the override that drains the backlog. Of 19 page server machines and 4 clients, we dropped the three
+and the one with the most steal in a trial of a minute. One run, which held 68 cores for 52 minutes.
+
+**All 58.8 million pages were right, and every copy had all 186.4 million records. No read failed, and all the log was saved without pushback.** The burst's read p99 was 13.7 ms, which is 1.6 and 1.8 times the two floors', against a goal of 1.25.
+
+**These machines were also quieter.** The hosts withheld 6% of the page servers' time in the burst, not 20%, and no disk was slow: reads took 0.3 to 0.5 ms. No copy was excluded. So the run shows the faster rebuild and the steady lag, but not the new exclusion, and it is still void for latency.
+
+| Phase | Took, s | Least possible, s | 50% / 90% / all finished, s | Read p50 / p99, ms | Commit p99, ms |
+|---|--:|--:|---|---|--:|
+| Preload | 1,002 | 610 | | | |
+| Floor, before and after | 40 | | | 1.9 / 8.7; 1.8 / 7.5 | 17; 21 |
+| Normal | 180 | 180 | | 2.0 / 15.9 | 23 |
+| Burst | 1,200 | 1,200 | | 2.0 / 13.7 | 26 |
+| Rebuild, in the burst | 61, not 636 | 9; 13 at the cap of 100 MB/s | 33 / 37 / 61, from samples 4 s apart | p99 of 14.6 in the median second | |
+| Reading back | 209 | 210 | | | |
+
+| Fault, in the burst | Effect |
+|---|---|
+| 8:12: a page server's machine loses power for 5 s | It served 5.6 s after its start, of which opening the store with 4.2 GB of lag took 4.4. The worst second's p99 was 28 ms. |
+| 10:12: another is destroyed | Shards had one copy for 83 s, of which 20 are `rereplication_timeout`. The run's worst second, 119 ms, came just before the rebuild began. |
+| 12:05: the log leader is killed for 5 s | The worst second had a read p99 of 8 ms, and a commit p99 of 117. |
+
+The lag stayed at 0.85 to 0.87 of the bound on every server, where run 1 had drifted to 0.88 to 0.94.
+
+**What stands in the way of 1.25.** It is not the burst: the normal phase, with the same reads and a ninth of the log, had the higher p99. Of the burst's reads, 4.9% waited over 1 ms for their position, 1.9% for the disk,
+0.2% for the CPU and 0.001% for replay. In the first floor those were 2.7%, 1.8%, 0.01% and none. A log replica's host withheld 30% of its time, and page servers follow the log from the followers. The median second's p99 was 12.4 ms
+before the faults and 8.4 ms after the leader change, under the same load, so the machines vary by more than the goal allows.

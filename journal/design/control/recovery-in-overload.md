@@ -134,3 +134,13 @@ The first attempt of the table had 0.5 s of pushback, `replay_cpu`, 2 s after a 
 - An empty store does not index the log while it loads from the archive. As a shard's last copy, it stops writers once they have used up the lag bound.
 - A serving worker that takes over shards without a copy shares its core between their load and its writers.
 - `status` counts a wiped server's shards as unavailable until it has all of them, although it already answers for those that it has.
+
+## The late build of 0.3.0
+
+These runs are of eb29e0ed, in a release build on the 2.1 GHz Intel VM, whose other CPUs were at a load average of 100 to 130.
+
+| Case | Result |
+|---|---|
+| A copy is down for 15 s, with both copies on one reserved CPU | In sync within 20 s in three runs of three, and the loss of the other copy failed no read. |
+| Two of three servers are wiped in an overload, on reserved CPUs | Every sampled shard was readable after 1.3, 0.1 and 0.1 s, and after 1.8 s without writers. The archive answers until the shards are loaded. |
+| Ten of 100 servers are wiped in a burst, with 2.4 GB of pages, on the shared CPUs | All ten were in sync and serving after 2.3 to 3.5 s. 7 of 100,000 reads failed, all in the second of the fault, which also had 0.5 s of pushback. Every answer was right. One run. |
