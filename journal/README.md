@@ -33,6 +33,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [The second store: records grouped by page](design/store/grouped-records.md)
 - [The page store: one back-linked journal instead of grouped runs](design/store/page-store.md). **Superseded** by [grouped-records.md](design/store/grouped-records.md).
 - [The store's CPU time](design/store/store-cpu.md)
+- [A worker's CPU time, instruction by instruction](design/store/worker-cpu.md)
 - [Binding a page server's files to each other](design/store/store-provenance.md)
 - [The restart of a large store](design/store/restart-time.md)
 - [The memory of one-page files](design/store/small-files.md)

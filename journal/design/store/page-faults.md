@@ -98,6 +98,27 @@ answer was right. Faults of both servers in 9 s, by the faulting function:
 In the third pair, 3,111 of the `memset` faults were on pages that had faulted earlier, and none with the pool. Over 99%
 of the `memmove` faults were first touches, probably of the growing cache. The machine was too busy to compare latencies.
 
+## Probes kept worker 0 from prefaulting
+
+A one-core server in `bench` had no huge page at all. The leader's reachability probe and the server's check of its own address each connect to worker 0 every second, and every new
+connection restarted the quiet time. No test looks at page sizes. In a full-rate profile, worker 0 of each server spent 1.1% more of its time in copies and indexing than the other three.
+
+A new connection now counts as activity only while it is open. That worker needs [2.4% less CPU time](worker-cpu.md#changes), and its cache no longer fills by page faults under the first reads.
+
+## Huge pages for the page table
+
+Every record and read visits the lists of stripes, entries and active pages. With huge pages for them, a worker needed 3.3% less CPU time.
+
+| Option | Why not |
+|---|---|
+| Always huge | The active pages grow by 20 MB in a burst's first seconds, which would be ten stalls of 6 ms on every worker. |
+| `khugepaged`, or a collapse on another thread | The worker waits for the copy, with its faults in the host. |
+| Active pages in the arena's slabs | The table and the arena are borrowed separately, so it needs unsafe code throughout. Not built. |
+| **Collapse the lists while no client reads, with room for 16 MiB of active pages** | Chosen. |
+
+The unused part of those pages is at most 22 MiB, and the cache loses it. So only a worker with 128 MiB of pages and of arena takes them, and it frees that part once the arena is down to 64 MiB.
+Collapsing needs Linux 6.1. On an older kernel only the ranges that were unused get huge pages. After this, a burst's first seconds took about 1,100 page faults a second, most of them in the heap.
+
 ## What remains
 
 A backlog beyond the pool still comes from the heap, and so does each scan's 1 MiB filter (190-260 faults in a run).

@@ -36,6 +36,7 @@ The exception is the first read of a long chain that was truncated before its re
 | Index | About 16 bytes for each page, allocated in stripes of 32 consecutive blocks. A one-page file takes 260, and a file of 2 to 32 pages 620. |
 | A page with pending records or history | About 130 bytes, and 50 more for each further version. After a restart, 24 for most pending pages until they are used. |
 | I/O buffers | 24 MiB |
+| The unused part of the index's [huge pages](page-faults.md#huge-pages-for-the-page-table) | Up to 22 MiB, while the cache is large |
 | Hints for [neighbor replay](neighbor-replay.md) | 4 bytes for each image slot, up to 1/128 of the limit |
 | Pending records | Up to 65% of the rest. Below 20%, a buffer has room for its expected length. A replayed record leaves memory at once. |
 | Page cache | Whatever is left |

@@ -20,6 +20,7 @@ The builds changed sides after each run of 22 s. The CPU was a 2.1 GHz Xeon, bes
 | Huge pages for glibc's heap | 0.997, 0.991 | [Longer faults](page-faults.md) | No |
 
 PGO was trained on the workload that it was timed with, so others gain less. It also made an image 4 to 6% cheaper. It was not combined with fat LTO, and the clients and the log were not timed.
+[A later attempt](worker-cpu.md) got a part of its gain in the source, and timed more settings.
 
 ## Why the repository holds no profile
 

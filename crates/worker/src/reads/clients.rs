@@ -288,12 +288,13 @@ impl ClientTable {
     /// Fills `page_ids` with the pages that the waiting clients have queued, roughly in order.
     #[inline]
     pub fn list_next_pages<const N: usize>(&self, page_ids: &mut ArrayVec<PageId, N>) {
-        for client in self.turns.list_queues().into_iter().flatten() {
-            let Some(state) = self.clients.get(*client) else { continue };
-            for request in &state.requests {
-                for page_id in request.get_unstarted_pages() {
-                    if page_ids.try_push(*page_id).is_err() {
-                        return;
+        for queue in self.turns.list_queues() {
+            for state in queue.iter().filter_map(|client| self.clients.get(*client)) {
+                for request in &state.requests {
+                    for page_id in request.get_unstarted_pages() {
+                        if page_ids.try_push(*page_id).is_err() {
+                            return;
+                        }
                     }
                 }
             }
