@@ -66,7 +66,8 @@ These are from a build without LTO, on 20 CPUs that other work kept at a load av
 | Their p50 | 135, 130, 136; 166, 161, 169 |
 | The first page after a wipe, s | 0.39 to 0.52 |
 
-Ten times the log adds 32 ms to the median, which is between one and two requests. Half of the PostgreSQL runs miss their 10 s on this busy machine. The command takes 3.4 to 4.9 s of that, and the chain of requests below has a floor of 3.4 s.
+Ten times the log adds 32 ms to the median, which is between one and two requests. Half of the PostgreSQL runs miss their 10 s on this busy machine.
+On six idle CPUs, with 0.3 GB, a branch took 8.6, 8.3 and 8.4 s, and a restore 6.6, 6.6 and 6.5 s. PostgreSQL was not run with 15 GB.
 
 Each runbook was followed with PostgreSQL, TLS and an S3 source, and gave the expected rows. For the lost site, the nodes ran as processes instead of units, from a copy of the archive.
 The first query came after 6.9 s, and only a row from just before the loss was missing.
@@ -105,7 +106,7 @@ With the threads that do a directory archive's file I/O, snapshots included, it 
 
 A read sorted up to three groups of unindexed segments at once, at 56 bytes for each record beside the log itself, and copied each page's whole chain. Reading 32 pages behind 39 MB of 26-byte records took a server 83 MB past a limit of 55 MB.
 Charging that memory would only have refused the read. Now the batches stay in log order, with a sorted list of the pages and files in each, and a read applies the records of the matching batches in place, oldest segment first.
-The peak is 40 MB (44 to 47 in the development profile). The price is that each read parses the batches that hold its page again. A small server downloads one segment at a time, and a large one four.
+The peak is 40 MB (44 to 47 in the development profile), and 45 MB behind 120 MB of incompressible log. The price is that each read parses the batches that hold its page again. A small server downloads one segment at a time, and a large one four.
 
 The index's builder sorts only its own window of those batches, so the sorter no longer restarts its highest blocks at each 16 MiB.
 

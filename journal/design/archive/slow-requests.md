@@ -50,7 +50,7 @@ The runs take 9 s, since these replicas do not trim and all files are in memory.
 
 Every row after the first also compresses into the object, without a copy. Stalls are random, so single runs rank the changes only roughly. Compression stays inside the permit, which also bounds its memory: 40 segments take 170 to 340 MB.
 
-**The uploads now keep up with 700 MB/s, with little to spare, in runs of 9 s.** Three runs with these changes fell 4 s behind in their first half, which was not traced. A request's class is first hedged after 1 s and then 2 s, and a standby takes over after 3 s.
+**The uploads now keep up with 700 MB/s, with little to spare, in runs of 9 s.** Three runs with these changes fell 4 s behind in their first half, which was not traced. The lag was always 4.1 to 4.3 s, also at 170 MB/s, so it is no limit of the rate. A guess: the replicas' first writes of a new archive's owner conflict, and a standby takes over after 3 s.
 The next limit is the span of 560 MiB, 0.8 s of this log, which a hedged upload nearly uses up. Readers assume it, so it is part of the format.
 
 ## Checksums and keys
