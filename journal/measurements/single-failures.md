@@ -40,3 +40,25 @@ A thread's twelve clients all connect to the new leader at once, and their TLS h
 | After | 2.4; 6.7 | 0.03 to 0.05 |
 
 The 6.7 ms is one return of the replica, in which each load thread also had about 980 page faults. Every other second of those two runs was under 2.5 ms.
+
+Those faults are very likely the harness's own: `bench` starts a node with `pre_exec`, so it forks, which stops its load threads while the page tables are copied and then makes every page they write fault.
+They occur at each restart, and not when a paused node resumes. `posix_spawn` would avoid it, but cannot set the signal that ends a node with its parent. That was not built.
+
+## `peak.toml` at 70% of the full rate
+
+The full-rate run's options with `--scale 0.7 --faults faults/peak.toml`, on a 32-core Zen 3 VM that ran nothing else, with the paced handshakes. One run, **void at 5.3% steal**. Every answer was right.
+No read failed, and all the log was saved without pushback. The burst's read p99 was 7.1 ms.
+
+| Fault | Write outage, s | Recovery, s | Seconds with a read p99 over 8 ms |
+|---|--:|--:|---|
+| Kill a page server | 0.01 | 2.9 | 13 ms at its restart |
+| Pause the leader | 0.19 | 0.13 | None |
+| Pause a follower; a page server | 0.01; 0 | 0.11; 0.62 | None |
+| Slow a disk | 0.02 | 3.7 | 11 ms, 2 s after its end |
+| Kill the leader | 0.05 | 0.30 | None at the kill; 24 and 13 ms at its restart |
+| No fault | | | 9, 11, 20 and 11 ms, in seconds 24 to 28 |
+
+So the goal of 8 ms is missed in 8 seconds, by up to three times. Three follow a fork of the harness, and four had no fault at all.
+
+The steady run with `faults/kill-after-steady-burst.toml`, on four servers of three cores there: the killed server was in sync and serving 1.2 s after its restart, and no read failed.
+It was void at 1.2% steal, and had 1.4 s of pushback. One run.

@@ -182,7 +182,7 @@ and the one with the most steal in a trial of a minute. One run, which held 68 c
 | 10:12: another is destroyed | Shards had one copy for 83 s, of which 20 are `rereplication_timeout`. The run's worst second, 119 ms, came just before the rebuild began. |
 | 12:05: the log leader is killed for 5 s | The worst second had a read p99 of 8 ms, and a commit p99 of 117. |
 
-The lag stayed at 0.85 to 0.87 of the bound on every server, where run 1 had drifted to 0.88 to 0.94.
+The lag stayed at 0.85 to 0.87 of the bound on every server, where run 1 had drifted to 0.88 to 0.94. The leader also handed over twice: for `SlowCpu` in the preload, and for `SlowLink` late in the burst.
 
 **What stands in the way of 1.25.** It is not the burst: the normal phase, with the same reads and a ninth of the log, had the higher p99. Of the burst's reads, 4.9% waited over 1 ms for their position, 1.9% for the disk,
 0.2% for the CPU and 0.001% for replay. In the first floor those were 2.7%, 1.8%, 0.01% and none. A log replica's host withheld 30% of its time, and page servers follow the log from the followers. The median second's p99 was 12.4 ms
