@@ -58,6 +58,27 @@ fn replay_for_headroom_does_not_hide_the_core_that_is_short_of_time() {
     assert!(at_steady_lag >= 90 && with_only_reads >= 90, "{at_steady_lag} {with_only_reads}");
 }
 
+#[test]
+fn pages_of_a_burst_are_no_neighbors_while_the_bound_may_absorb_it() {
+    let settings = ReplaySettings {
+        max_apply_lag_bytes: 1_000_000_000,
+        max_record_age: Duration::from_hours(2),
+    };
+    let mut controller = ReplayController::new(parse_policy("feedback").unwrap(), settings);
+    let (mut sample, mut now) = (WorkerSample::default(), Duration::ZERO);
+    let phases = [(10_000, 100), (600_000, 800), (600_000, 700)];
+    let positions = phases.map(|(bytes_per_second, seconds)| {
+        for _ in 0..seconds {
+            now += Duration::from_secs(1);
+            sample.saved = sample.saved + bytes_per_second;
+            sample.received = sample.saved;
+            controller.update_plan(now, &sample, &[(Position(1), 1), (sample.received, 1000)]);
+        }
+        controller.get_plan().max_neighbor_position
+    });
+    assert_eq!(positions, [Position::MAX, Position(1_000_000), Position::MAX]);
+}
+
 /// Evicts records for 60 s on a disk that has 3,000 operations a second for runs and replay.
 /// Returns the seconds in which runs needed more, and their final rate.
 fn simulate_eviction(mut run_rate: f64) -> (f64, f64) {

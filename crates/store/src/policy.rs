@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use surgepage_format::Position;
+
 use crate::StoreConfig;
 use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
 
@@ -27,6 +29,8 @@ pub struct StorePolicy {
     /// saves a third of its disk reads but costs images and CPU time, so set it only while the disk is busy. See
     /// `journal/design/store/neighbor-replay.md`.
     pub replays_neighbors: bool,
+    /// Such a neighbor needs a pending record at or before this position.
+    pub max_neighbor_position: Position,
     /// Whether the records of [`crate::Store::has_deferred_records`] get every second turn of
     /// oldest-first replay, so that a constant overload cannot starve them.
     pub prioritizes_deferred_records: bool,
@@ -45,6 +49,7 @@ impl StorePolicy {
             allows_compaction: true,
             allows_spilling: true,
             replays_neighbors: false,
+            max_neighbor_position: Position::MAX,
             prioritizes_deferred_records: false,
             copies_versions: false,
         }

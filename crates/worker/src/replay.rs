@@ -163,6 +163,7 @@ impl ReplayDriver {
         state.store.update_policy(|policy| {
             policy.spare_slot_fraction = controller.compute_spare_slot_fraction(&sample);
             policy.replays_neighbors = policy.spare_slot_fraction >= BUSY_DISK_SPARE_FRACTION;
+            policy.max_neighbor_position = plan.max_neighbor_position;
             policy.chain_limit = plan.chain_limit.filter(|_| !is_replay_stopped);
             policy.allows_spilling = plan.allows_spilling;
         });

@@ -45,3 +45,12 @@ It costs 6% more images, so a disk that is limited by written bytes alone loses 
 
 On tmpfs, with a minimum age of 30%, the store's CPU time rose by 5 and 7% in two runs, mostly in replay's search of the slots. Prefetching the nearest candidates did not clearly change that.
 Fewer reads save nothing there, because that kernel path costs by the 4 KiB page and not by the call.
+
+## A burst that the bound absorbs
+
+On a real disk, the burst of `month-end-steady.toml` wrote 127,000 and 130,000 images a second in two runs, at full scale, against
+[91,000](../control/headroom.md#real-processes) in memory. The controller replays only the pages from before such a burst, but their neighbors were mostly
+the burst's own, which had reached 30% of the due page's age. Without them, the wait would have combined their later records in one image.
+
+So while the burst may be absorbed, a neighbor needs a record from before it. One run at `--scale 0.04 --time-scale 0.01` then wrote 91,000 on the disk.
+Turning neighbor replay off instead would also stop the table of slot owners, which replay needs directly after the burst.

@@ -74,6 +74,8 @@ pub struct ReplayPlan {
     pub replay_up_to: Position,
     /// It also takes any page while [`WorkerSample::oldest_replay_count`] is below this.
     pub max_oldest_replay_count: u64,
+    /// A page is replayed along with its neighbor on disk only if it has a pending record up to here.
+    pub max_neighbor_position: Position,
     /// The share of the core that oldest-first replay may use. 1 means no limit.
     pub cpu_share: f64,
     /// The queueing that background requests may add at the device.

@@ -38,7 +38,9 @@ pub(super) fn list_pages_to_replay(pages: &Pages, ordinal: Ordinal) -> PageList 
         && let Some(offset) = find_uncached_offset(pages, ordinal)
     {
         let min_age = pages.received.bytes_since(position) / 100 * MIN_NEIGHBOR_AGE_PERCENT;
-        add_neighbors(pages, offset, Position(pages.received.0 - min_age), &mut ordinals);
+        let max_position =
+            Position(pages.received.0 - min_age).min(pages.get_policy().max_neighbor_position);
+        add_neighbors(pages, offset, max_position, &mut ordinals);
     }
     ordinals
 }

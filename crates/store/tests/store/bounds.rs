@@ -86,10 +86,13 @@ fn history_costs_its_log_and_one_image_for_each_page() {
 }
 
 /// Returns the disk reads and the images of oldest-first replay, and checks every page.
-fn replay_uniform_records(replays_neighbors: bool) -> (u64, u64) {
+fn replay_uniform_records(replays_neighbors: bool, max_neighbor_position: Position) -> (u64, u64) {
     const PAGE_COUNT: u32 = 8000;
     let mut harness = create_loaded_harness(19, 8 << 20, PAGE_COUNT);
-    harness.store.update_policy(|policy| policy.replays_neighbors = replays_neighbors);
+    harness.store.update_policy(|policy| {
+        policy.replays_neighbors = replays_neighbors;
+        policy.max_neighbor_position = max_neighbor_position;
+    });
     (0..400).for_each(|_| run_round(&mut harness, PAGE_COUNT, 50, 400_000));
     let counts = (harness.read_request_count, harness.store.get_counters().images_written);
     harness.apply_everything();
@@ -102,10 +105,12 @@ fn replay_uniform_records(replays_neighbors: bool) -> (u64, u64) {
 
 #[test]
 fn neighbor_replay_trades_a_few_images_for_many_disk_reads() {
-    let (plain_reads, plain_images) = replay_uniform_records(false);
-    let (reads, images) = replay_uniform_records(true);
+    let (plain_reads, plain_images) = replay_uniform_records(false, Position::MAX);
+    let (reads, images) = replay_uniform_records(true, Position::MAX);
     assert!(4 * reads < 3 * plain_reads, "{reads} reads instead of {plain_reads}");
     assert!(10 * images < 11 * plain_images, "{images} images instead of {plain_images}");
+    let (reads, _) = replay_uniform_records(true, Position(0));
+    assert!(50 * reads.abs_diff(plain_reads) < plain_reads, "{reads} reads, not {plain_reads}");
 }
 
 /// Returns the images for each write, and the free bytes in the files for each log byte.

@@ -52,6 +52,7 @@ impl ReplayPlan {
         max_oldest_replay_count: 0,
         cpu_share: 1.0,
         disk_queue_delay: DISK_QUEUE_DELAY,
+        max_neighbor_position: Position::MAX,
         allows_spilling: true,
         is_ahead_of_reads: false,
         write_limit: None,

@@ -17,6 +17,8 @@ mod write_limit;
 use std::ops::Range;
 use std::time::Duration;
 
+use surgepage_format::Position;
+
 use self::age_limit::AgeLimit;
 use self::backlog::Backlog;
 use self::disk_budget::compute_disk_queue_delay;
@@ -171,7 +173,9 @@ impl ReplayPolicy for FeedbackPolicy {
             (is_saturated && overrun >= 1.0) || self.overloaded_seconds > LIMITING_SECONDS;
         let write_limit =
             self.write_limiter.compute_limit(&delta, sample, &backlog, ingest_rate, may_limit);
+        let absorbed_burst = self.load.get_burst().filter(|_| urgency <= 0.0);
         let plan = ReplayPlan {
+            max_neighbor_position: absorbed_burst.map_or(Position::MAX, |burst| burst.start),
             disk_queue_delay: compute_disk_queue_delay(lag, sample.write_buffer_usage),
             allows_spilling: self.spill_guard.allows_spilling(),
             write_limit,
