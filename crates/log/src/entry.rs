@@ -14,11 +14,12 @@
 //! An entry has the same bytes on every replica.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use surgepage_format::{Position, compute_checksum};
+use surgepage_format::{Position, combine_checksums, compute_checksum};
 pub use surgepage_protocol::control::log::LogPoint;
 use surgepage_protocol::control::overrides::TimedOverride;
 use surgepage_protocol::lineage::Origin;
@@ -147,6 +148,53 @@ pub struct Entry {
     pub(crate) checksum: u32,
     /// The encoding after the checksum.
     pub(crate) content: Bytes,
+    /// The CRC-32C of each command's bytes. `checksum` is combined from them, which reads a batch once.
+    pub(crate) command_checksums: Arc<[u32]>,
+}
+
+/// The checksums of an entry's commands so far.
+#[derive(Default)]
+struct CommandChecksums {
+    /// That of all commands with their headers, and their size.
+    total_checksum: u32,
+    byte_count: usize,
+    checksums: Vec<u32>,
+}
+
+impl CommandChecksums {
+    /// Adds a command whose bytes are the concatenation of `parts`, and returns their checksum.
+    fn add_command(&mut self, header: &[u8], parts: &[&[u8]]) -> u32 {
+        let extend =
+            |checksum, part: &[u8]| combine_checksums(checksum, compute_checksum(part), part.len());
+        let checksum = parts.iter().copied().fold(0, extend);
+        let byte_count: usize = parts.iter().map(|part| part.len()).sum();
+        self.total_checksum =
+            combine_checksums(extend(self.total_checksum, header), checksum, byte_count);
+        self.byte_count += header.len() + byte_count;
+        self.checksums.push(checksum);
+        checksum
+    }
+
+    /// Returns the checksum of `content`, which ends with exactly these commands, and theirs.
+    fn finish_entry(self, content: &[u8]) -> (u32, Arc<[u32]>) {
+        let header = &content[..ENTRY_HEADER_BYTES - 4];
+        assert_eq!(header.len() + self.byte_count, content.len(), "every byte needs a checksum");
+        let checksum =
+            combine_checksums(compute_checksum(header), self.total_checksum, self.byte_count);
+        (checksum, self.checksums.into())
+    }
+}
+
+/// Returns the checksums of the entry `content` and of its commands, unless one ends after it.
+fn compute_checksums(content: &[u8]) -> Option<(u32, Arc<[u32]>)> {
+    let (mut commands, mut checksums) =
+        (&content[ENTRY_HEADER_BYTES - 4..], CommandChecksums::default());
+    while !commands.is_empty() {
+        let header = commands.split_off(..COMMAND_HEADER_BYTES)?;
+        let length = u32::from_le_bytes(*header.last_chunk()?);
+        checksums.add_command(header, &[commands.split_off(..length as usize)?]);
+    }
+    Some(checksums.finish_entry(content))
 }
 
 impl Entry {
@@ -169,9 +217,12 @@ impl Entry {
         })?;
         let checksum = input.get_u32_le() ^ checksum_mask;
         let content = input.split_to(length - 4);
-        if compute_checksum(&content) != checksum {
-            return Err(DecodeError("a log entry fails its checksum".to_owned()));
-        }
+        let checksums = compute_checksums(&content).filter(|(actual, _)| *actual == checksum);
+        let Some((_, command_checksums)) = checksums else {
+            let is_intact = compute_checksum(&content) == checksum;
+            let reason = if is_intact { "ends inside a command" } else { "fails its checksum" };
+            return Err(DecodeError(format!("a log entry {reason}")));
+        };
         let mut fields = &content[4..];
         let (term, index) = (fields.get_u64_le(), fields.get_u64_le());
         let (start, position) = (Position(fields.get_u64_le()), Position(fields.get_u64_le()));
@@ -186,7 +237,8 @@ impl Entry {
                 "log entry {index} states the end {position}, but its batches end at {command_end}"
             )));
         }
-        Ok(Self { start, end: LogPoint { term: Term(term), index, position }, checksum, content })
+        let end = LogPoint { term: Term(term), index, position };
+        Ok(Self { start, end, checksum, content, command_checksums })
     }
 
     /// Appends the entry to `output`.
@@ -283,6 +335,7 @@ pub(crate) struct EntryBuilder {
     buffer: BytesMut,
     /// Earlier buffers, oldest first. Reusing one when its entries are gone avoids page faults.
     full_arenas: VecDeque<BytesMut>,
+    checksums: CommandChecksums,
     start: Position,
     /// The end of the entry, with the commands so far.
     pub end: LogPoint,
@@ -295,6 +348,7 @@ impl EntryBuilder {
         Self {
             buffer: BytesMut::with_capacity(ARENA_BYTES),
             full_arenas: VecDeque::new(),
+            checksums: CommandChecksums::default(),
             start: previous.position,
             end,
         }
@@ -330,28 +384,34 @@ impl EntryBuilder {
         iterate_commands(commands, self.start).filter_map(Command::into_batch)
     }
 
-    pub fn push_batch(&mut self, batch: &Batch<'_>) {
+    /// Returns the checksum of the batch's records.
+    pub fn push_batch(&mut self, batch: &Batch<'_>) -> u32 {
         assert_eq!(batch.start, self.end.position, "batches must be contiguous");
-        self.push_command(batch.writer, batch.sequence, &[batch.records]);
         self.end.position = batch.get_end();
+        self.push_command(batch.writer, batch.sequence, &[batch.records])
     }
 
     pub fn push_control(&mut self, command: &ControlCommand) {
-        let ControlCommand::SetShardMap(map) = command else {
-            return self.push_command(CONTROL_WRITER, 0, &[&command.encode()]);
-        };
-        let prefix =
-            crate::encode_postcard(&(ControlCommand::SHARD_MAP_INDEX, map.get_byte_count()));
-        self.push_command(CONTROL_WRITER, 0, &[&prefix, &Bytes::from(map.clone())]);
+        if let ControlCommand::SetShardMap(map) = command {
+            let prefix =
+                crate::encode_postcard(&(ControlCommand::SHARD_MAP_INDEX, map.get_byte_count()));
+            self.push_command(CONTROL_WRITER, 0, &[&prefix, &Bytes::from(map.clone())]);
+        } else {
+            self.push_command(CONTROL_WRITER, 0, &[&command.encode()]);
+        }
     }
 
-    fn push_command(&mut self, writer: WriterId, sequence: u64, parts: &[&[u8]]) {
+    /// Returns the checksum of the concatenation of `parts`.
+    fn push_command(&mut self, writer: WriterId, sequence: u64, parts: &[&[u8]]) -> u32 {
         let byte_count: usize = parts.iter().map(|part| part.len()).sum();
         self.open_entry(COMMAND_HEADER_BYTES + byte_count);
+        let offset = self.buffer.len();
         self.buffer.put_u64_le(writer.0);
         self.buffer.put_u64_le(sequence);
         self.buffer.put_u32_le(byte_count as u32);
+        let checksum = self.checksums.add_command(&self.buffer[offset..], parts);
         parts.iter().for_each(|part| self.buffer.put_slice(part));
+        checksum
     }
 
     /// Completes the entry and continues with the next index.
@@ -368,6 +428,44 @@ impl EntryBuilder {
         }
         self.start = end.position;
         self.end.index += 1;
-        Entry { start, end, checksum: compute_checksum(&content), content: content.freeze() }
+        let (checksum, command_checksums) =
+            std::mem::take(&mut self.checksums).finish_entry(&content);
+        Entry { start, end, checksum, content: content.freeze(), command_checksums }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn combined_checksums_equal_those_of_the_bytes_and_detect_every_damaged_byte() {
+        let (mut builder, records) = (EntryBuilder::new(Term(1), LogPoint::default()), [7; 20_000]);
+        let mut entries = vec![builder.seal_entry()];
+        for lengths in [&[0][..], &[1, 0, 33], &[20_000, 385, 8192]] {
+            builder.push_control(&ControlCommand::CloseWriter(WriterId(2)));
+            for (sequence, &length) in (1..).zip(lengths) {
+                let (start, records) = (builder.end.position, &records[..length]);
+                builder.push_batch(&Batch { writer: WriterId(1), sequence, start, records });
+            }
+            entries.push(builder.seal_entry());
+        }
+        for entry in entries {
+            assert_eq!(entry.checksum, compute_checksum(&entry.content));
+            let expected_checksums = entry.iterate_commands().map(|command| match command {
+                Command::Batch(Batch { records: bytes, .. }) | Command::Control(bytes) => {
+                    compute_checksum(bytes)
+                }
+            });
+            assert_eq!(*entry.command_checksums, Vec::from_iter(expected_checksums));
+            let mut bytes = Vec::new();
+            entry.encode(&mut bytes);
+            assert_eq!(Entry::decode(&mut bytes.clone().into(), 0), Ok(entry));
+            for index in 0..bytes.len().min(400) {
+                let mut damaged_bytes = bytes.clone();
+                damaged_bytes[index] ^= 4;
+                assert!(Entry::decode(&mut damaged_bytes.into(), 0).is_err(), "byte {index}");
+            }
+        }
     }
 }

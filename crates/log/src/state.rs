@@ -304,9 +304,9 @@ impl LogState {
         }
         assert!(entry.end.index <= self.index + 1, "entries must be applied in order");
         self.index = entry.end.index;
-        for command in entry.iterate_commands() {
+        for (command, &checksum) in entry.iterate_commands().zip(&*entry.command_checksums) {
             match command {
-                Command::Batch(batch) => self.apply_batch(&batch),
+                Command::Batch(batch) => self.apply_batch(&batch, checksum),
                 Command::Control(bytes) => self.apply_control(
                     ControlCommand::decode_shared(bytes, &entry.content)
                         .expect("an Entry's commands are valid"),
@@ -315,7 +315,8 @@ impl LogState {
         }
     }
 
-    pub(crate) fn apply_batch(&mut self, batch: &Batch<'_>) {
+    /// `checksum` is that of the batch's records.
+    pub(crate) fn apply_batch(&mut self, batch: &Batch<'_>, checksum: u32) {
         self.session_use_count += 1;
         let session = self.sessions.entry(batch.writer).or_default();
         session.last_sequence = batch.sequence;
@@ -329,7 +330,7 @@ impl LogState {
             .metadata
             .take_if(|record| record.writer != batch.writer && !batch.records.is_empty());
         let checksums = self.json.annotations.batch_checksums.entry(batch.writer).or_default();
-        checksums.push_checksum(batch.sequence, compute_checksum(batch.records));
+        checksums.push_checksum(batch.sequence, checksum);
     }
 
     pub(crate) fn apply_control(&mut self, command: ControlCommand) {

@@ -5,6 +5,8 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod shift;
 
 /// Returns the CRC-32C of `bytes`.
 #[inline]
@@ -37,6 +39,13 @@ pub fn compute_pair_checksum(first: &[u8], second: &[u8]) -> u32 {
 
 /// Returns the CRC-32C of two concatenated strings from their checksums, without reading them.
 pub fn combine_checksums(first_checksum: u32, second_checksum: u32, second_length: usize) -> u32 {
+    if first_checksum == 0 {
+        return second_checksum;
+    }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(checksum) = shift::try_shift_checksum(first_checksum, second_length) {
+        return checksum ^ second_checksum;
+    }
     shift_checksum(first_checksum, 8 * second_length) ^ second_checksum
 }
 

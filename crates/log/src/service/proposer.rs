@@ -84,8 +84,8 @@ impl Proposer {
     }
 
     pub fn propose_batch(&mut self, batch: &Batch<'_>) {
-        self.builder.push_batch(batch);
-        self.state.apply_batch(batch);
+        let checksum = self.builder.push_batch(batch);
+        self.state.apply_batch(batch, checksum);
     }
 
     pub fn propose_control(&mut self, command: ControlCommand) {

@@ -52,7 +52,7 @@ fn batch_of_a_writer_that_has_not_set_the_record_removes_it() {
     let mut state = replica.get_log().get_state().clone();
     for (writer, expects_record) in [(first.writer, true), (WriterId(first.writer.0 + 1), false)] {
         let (start, records) = (Position(0), &first.batch[..]);
-        state.apply_batch(&crate::entry::Batch { writer, sequence: 1, start, records });
+        state.apply_batch(&crate::entry::Batch { writer, sequence: 1, start, records }, 0);
         assert_eq!(state.get_metadata().is_some(), expects_record);
     }
 }
