@@ -3,7 +3,7 @@
 //! The log leader checks conditions with it (journal/design/log/conditional-commits.md).
 
 use std::collections::VecDeque;
-use std::hint::black_box;
+use std::hint::{black_box, select_unpredictable};
 
 use surgepage_format::{PageId, Position, Truncation, mix_bits};
 
@@ -96,12 +96,11 @@ impl ChangeTable {
             self.advance_base(Position(position.0 - MAX_DISTANCE / 2));
         }
         let (index, tag) = (self.locate_bucket(hash), hash.0 & TAG_MASK);
-        let mut word = position.bytes_since(self.base) << TAG_BITS | tag;
+        let (mut word, mut is_done) = (position.bytes_since(self.base) << TAG_BITS | tag, false);
+        // The words move down by one, as far as the page's previous word.
         for slot in &mut self.words[index..index + BUCKET_WORDS] {
-            word = std::mem::replace(slot, word);
-            if word & TAG_MASK == tag {
-                break;
-            }
+            word = std::mem::replace(slot, select_unpredictable(is_done, *slot, word));
+            is_done |= word & TAG_MASK == tag;
         }
     }
 

@@ -3,6 +3,7 @@
 //! The leader does not know which pages exist, so a page counts as new unless the recent log has it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::{black_box, select_unpredictable};
 
 use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation, mix_bits};
 use surgepage_protocol::shard::STRIPE_PAGES;
@@ -31,7 +32,8 @@ const MIN_SAMPLE_DISTANCE_BYTES: u64 = 64 << 10;
 
 /// Returns the index memory of a stripe that has the pages of `page_mask`.
 fn estimate_stripe_bytes(page_mask: u32) -> u64 {
-    STRIPE_BYTES_BY_PAGE_COUNT[page_mask.count_ones().min(2) as usize]
+    let has_two_pages = page_mask & page_mask.wrapping_sub(1) != 0;
+    STRIPE_BYTES_BY_PAGE_COUNT[usize::from(page_mask != 0) + usize::from(has_two_pages)]
 }
 
 /// Measures the largest index that one batch needs once the history of its truncations has expired.
@@ -96,8 +98,8 @@ impl<F: Fn(PageId) -> bool> RecordSink for PeakIndexEstimator<F> {
 /// The total memory that the pages of one leader's batches may have taken, by position.
 #[derive(Debug)]
 pub struct IndexGrowth {
-    /// A direct-mapped cache of each stripe's hash and of its pages in the log.
-    recent_stripes: Vec<(u32, u32)>,
+    /// A direct-mapped cache. A word has a stripe's tag above the mask of its pages in the log.
+    recent_stripes: Vec<u64>,
     /// It is part of the hash, so each truncation invalidates `recent_stripes`.
     truncation_count: u64,
     /// The stripe hash and the page's bit of each record that `recent_stripes` lacks so far.
@@ -110,7 +112,7 @@ pub struct IndexGrowth {
 impl Default for IndexGrowth {
     fn default() -> Self {
         Self {
-            recent_stripes: vec![(0, 0); RECENT_STRIPE_COUNT],
+            recent_stripes: vec![0; RECENT_STRIPE_COUNT],
             truncation_count: 0,
             staged_pages: Vec::with_capacity(MAX_STAGED_PAGES),
             total_bytes: 0,
@@ -153,8 +155,8 @@ impl IndexGrowth {
     #[inline]
     fn find_stripe(&self, hash: u64) -> (usize, u32, u32) {
         let (index, tag) = (hash as usize % RECENT_STRIPE_COUNT, (hash >> 32) as u32);
-        let (stored_tag, page_mask) = self.recent_stripes[index];
-        (index, tag, if stored_tag == tag { page_mask } else { 0 })
+        let word = self.recent_stripes[index];
+        (index, tag, select_unpredictable((word >> 32) as u32 == tag, word as u32, 0))
     }
 
     pub(super) fn has_recent_page(&self, page_id: PageId) -> bool {
@@ -166,14 +168,14 @@ impl IndexGrowth {
     fn add_staged_pages(&mut self) {
         // This loop has no branch and no store, so all its loads are in flight together.
         let masks = self.staged_pages.iter().map(|(hash, _)| self.find_stripe(*hash).2);
-        std::hint::black_box(masks.fold(0, |union, mask| union | mask));
+        black_box(masks.fold(0, |union, mask| union | mask));
         for &(hash, page_bit) in &self.staged_pages {
             let (index, tag, old_mask) = self.find_stripe(hash);
-            if old_mask & page_bit == 0 {
-                self.recent_stripes[index] = (tag, old_mask | page_bit);
-                self.total_bytes += ACTIVE_PAGE_BYTES + estimate_stripe_bytes(old_mask | page_bit)
-                    - estimate_stripe_bytes(old_mask);
-            }
+            let new_mask = old_mask | page_bit;
+            self.recent_stripes[index] = u64::from(tag) << 32 | u64::from(new_mask);
+            self.total_bytes += ACTIVE_PAGE_BYTES * u64::from(new_mask != old_mask)
+                + estimate_stripe_bytes(new_mask)
+                - estimate_stripe_bytes(old_mask);
         }
         self.staged_pages.clear();
     }

@@ -61,9 +61,12 @@ impl Changes {
         }
     }
 
-    fn add_to_table(&self, table: &mut ChangeTable) {
-        for records in self.records.chunks(PREFETCH_PAGES) {
-            table.prefetch_buckets(records.iter().map(|record| record.hash));
+    /// `is_checked` says that a check has just loaded the buckets of the first records.
+    fn add_to_table(&self, table: &mut ChangeTable, is_checked: bool) {
+        for (index, records) in self.records.chunks(PREFETCH_PAGES).enumerate() {
+            if index > 0 || !is_checked {
+                table.prefetch_buckets(records.iter().map(|record| record.hash));
+            }
             records.iter().for_each(|record| table.add_record(record.hash, record.position));
         }
         for &(position, truncation) in &self.truncations {
@@ -151,7 +154,7 @@ impl ConflictChecker {
     pub fn record_batch(&mut self, batch: &Batch, is_checked: bool) {
         let Some(table) = &mut self.table else { return };
         if is_checked || self.changes.read_batch(&*self.format, batch).is_ok() {
-            self.changes.add_to_table(table);
+            self.changes.add_to_table(table, is_checked);
         } else {
             self.table = Some(ChangeTable::new(batch.get_end(), self.table_bytes));
         }
@@ -188,12 +191,13 @@ impl ConflictChecker {
         let read_pages = condition.read_pages.iter().map(|id| (*id, PageHash::new(*id)));
         let checked_pages = written_pages.clone().chain(read_pages);
         let mut failures = Failures::default();
+        self.prefetch_buckets(&condition.read_pages);
         self.check_pages(checked_pages.clone(), unchanged_since, &mut failures);
         self.check_truncations(log, unchanged_since, &unchecked_pages, &mut failures);
-        for (page_id, hash) in written_pages {
-            if self.reservations.is_blocked(now, hash, priority) {
-                failures.add_page(page_id, ConflictCause::Reserved);
-            }
+        if !self.reservations.is_empty() {
+            written_pages
+                .filter(|(_, hash)| self.reservations.is_blocked(now, *hash, priority))
+                .for_each(|(page_id, _)| failures.add_page(page_id, ConflictCause::Reserved));
         }
         if failures.0.is_empty() {
             if !was_refused {
@@ -229,6 +233,14 @@ impl ConflictChecker {
         }
     }
 
+    /// Loads the buckets of the batch's first records and of the first `read_pages`.
+    fn prefetch_buckets(&self, read_pages: &[PageId]) {
+        let table = self.table.as_ref().expect("the table is prepared");
+        let records = self.changes.records.iter().take(PREFETCH_PAGES);
+        table.prefetch_buckets(records.map(|record| record.hash));
+        table.prefetch_buckets(read_pages.iter().take(PREFETCH_PAGES).copied().map(PageHash::new));
+    }
+
     /// Adds those of `pages` that may have changed after `position` to `failures`.
     fn check_pages(
         &self,
@@ -240,9 +252,13 @@ impl ConflictChecker {
         let truncations = table.iterate_truncations_after(position);
         let is_too_slow = truncations.len() > 0
             && truncations.len() * pages.clone().count() > MAX_TRUNCATION_COMPARISONS;
-        table.prefetch_buckets(pages.clone().take(PREFETCH_PAGES).map(|(_, hash)| hash));
-        for (page_id, hash) in pages {
-            let cause = match table.check_records(hash, position) {
+        let statuses = pages.map(|(page_id, hash)| (page_id, table.check_records(hash, position)));
+        // This test is all that most pages cost.
+        let has_truncations = truncations.len() > 0;
+        let statuses =
+            statuses.filter(|(_, status)| has_truncations || *status != PageStatus::Unchanged);
+        for (page_id, status) in statuses {
+            let cause = match status {
                 PageStatus::Changed => ConflictCause::Changed,
                 _ if is_too_slow => ConflictCause::UnknownHistory,
                 _ if truncations.clone().any(|later| later.removes_page(page_id)) => {

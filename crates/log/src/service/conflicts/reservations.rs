@@ -26,6 +26,10 @@ pub(super) struct Reservations {
 }
 
 impl Reservations {
+    pub fn is_empty(&self) -> bool {
+        self.holders.is_empty()
+    }
+
     /// Returns whether a transaction with precedence over `priority` holds `page`.
     #[inline]
     pub fn is_blocked(&self, now: Duration, page: PageHash, priority: Priority) -> bool {
