@@ -1,6 +1,6 @@
 //! The entries of a subscription with `page_ids_only`.
 //!
-//! A frame has at most one entry, whose payload is a sequence of `Item`s in postcard encoding. It
+//! A frame has at most one entry, whose payload is a sequence of items in postcard encoding. It
 //! depends on no other frame, and may begin with changes that precede the frame's `start`.
 //!
 //! Each item is a tag, the distance from the previous item's position and a block number, as LEB128
@@ -13,7 +13,8 @@
 //! | 2 | A slot's byte, a file as LEB128 | The same, after the file is stored in the slot |
 //! | 3 | The first and the last file as LEB128 | A truncation to that block count |
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation};
 
 use crate::DecodeError;
@@ -22,18 +23,15 @@ use crate::records::{Change, RecordsFrame, decode_entry, encode_record_entry};
 /// The `shard_set_digest` of these frames. A replica of release 0.2.0 sends whole batches with 0.
 pub const PAGE_IDS_DIGEST: u64 = 1;
 
-/// One change. The first field is the distance from the previous item's position, or from 0.
-#[derive(Serialize, Deserialize)]
-enum Item {
-    /// A block of the previous record's file.
-    SameFile(u64, u32),
-    /// A block of the file in a slot.
-    KnownFile(u64, u32, u8),
-    /// A block of a file, which replaces the one in a slot.
-    NewFile(u64, u32, u8, u128),
-    /// The block count, the first file and the last file.
-    Truncation(u64, u32, u128, u128),
-}
+/// An item is one change: a `u8` kind, the `u64` distance from the previous item's position or from 0,
+/// a `u32` block, and the kind's own fields. With this kind, the file is the previous record's.
+const SAME_FILE: u8 = 0;
+/// The `u8` slot that has the file follows.
+const KNOWN_FILE: u8 = 1;
+/// A slot follows, and the `u128` file that replaces the one in it.
+const NEW_FILE: u8 = 2;
+/// The block is the block count. The first file and the last file follow.
+const TRUNCATION: u8 = 3;
 
 /// What an item refers to. Every file is 0 at the start of a payload.
 struct Context {
@@ -75,8 +73,8 @@ impl PageChangeEncoder {
     }
 
     #[inline]
-    fn push_item(&mut self, item: &Item) {
-        postcard::to_io(item, &mut self.payload).expect("a vector takes every item");
+    fn push_item(&mut self, item: impl Serialize) {
+        postcard::to_io(&item, &mut self.payload).expect("a vector takes every item");
     }
 }
 
@@ -85,20 +83,19 @@ impl RecordSink for PageChangeEncoder {
         let (distance, PageId { file: FileId(file), block }) =
             (self.advance_position(position), page_id);
         let slot = file.to_le_bytes().into_iter().fold(0, u8::wrapping_add);
-        let item = if std::mem::replace(&mut self.context.file, file) == file {
-            Item::SameFile(distance, block)
+        if std::mem::replace(&mut self.context.file, file) == file {
+            self.push_item((SAME_FILE, distance, block))
         } else if std::mem::replace(&mut self.context.slots[usize::from(slot)], file) == file {
-            Item::KnownFile(distance, block, slot)
+            self.push_item((KNOWN_FILE, distance, block, slot))
         } else {
-            Item::NewFile(distance, block, slot, file)
-        };
-        self.push_item(&item);
+            self.push_item((NEW_FILE, distance, block, slot, file))
+        }
     }
 
     fn push_truncation(&mut self, position: Position, truncation: Truncation) {
         let Truncation { first_file, last_file, block_count } = truncation;
         let distance = self.advance_position(position);
-        self.push_item(&Item::Truncation(distance, block_count, first_file.0, last_file.0));
+        self.push_item((TRUNCATION, distance, block_count, first_file.0, last_file.0));
     }
 }
 
@@ -140,24 +137,26 @@ impl PageChanges {
         let Context { mut position, mut file, mut slots } = Context::default();
         self.pages.reserve(payload.len() / 4);
         while !payload.is_empty() {
-            let item;
-            (item, payload) = postcard::take_from_bytes(payload)?;
-            let (Item::SameFile(distance, block)
-            | Item::KnownFile(distance, block, _)
-            | Item::NewFile(distance, block, ..)
-            | Item::Truncation(distance, block, ..)) = item;
-            position = position + distance;
-            match item {
-                Item::SameFile(..) => {}
-                Item::KnownFile(.., slot) => file = slots[usize::from(slot)],
-                Item::NewFile(.., slot, id) => (file, slots[usize::from(slot)]) = (id, id),
-                Item::Truncation(.., first, last) => {
+            let kind = take_field(&mut payload)?;
+            position = position + take_field::<u64>(&mut payload)?;
+            let block = take_field(&mut payload)?;
+            match kind {
+                SAME_FILE => {}
+                KNOWN_FILE => file = slots[usize::from(take_field::<u8>(&mut payload)?)],
+                NEW_FILE => {
+                    let slot: u8;
+                    (slot, file) = take_field(&mut payload)?;
+                    slots[usize::from(slot)] = file;
+                }
+                TRUNCATION => {
+                    let (first, last) = take_field(&mut payload)?;
                     let (first_file, last_file) = (FileId(first), FileId(last));
                     let truncation = Truncation { first_file, last_file, block_count: block };
                     self.truncations
                         .extend((position > self.start).then_some((truncation, position)));
                     continue;
                 }
+                _ => return Err(postcard::Error::DeserializeBadEnum),
             }
             if position > self.start {
                 self.pages.push((PageId::new(file, block), position));
@@ -165,6 +164,14 @@ impl PageChanges {
         }
         Ok(())
     }
+}
+
+/// Removes a field from the start of `payload`. Decoding a whole item as an enum is slower.
+#[inline(always)]
+fn take_field<T: DeserializeOwned>(payload: &mut &[u8]) -> postcard::Result<T> {
+    let field;
+    (field, *payload) = postcard::take_from_bytes(payload)?;
+    Ok(field)
 }
 
 #[cfg(test)]

@@ -48,6 +48,9 @@ impl Entry {
     }
 }
 
+/// Keys of entries, with the hashes of their pages.
+type Index = HashTable<(PageHash, usize)>;
+
 /// The result of [`PageCache::find_page`].
 #[derive(Debug, PartialEq, Eq)]
 pub enum Lookup {
@@ -63,7 +66,10 @@ pub enum Lookup {
 pub struct PageCache {
     entries: Slab<Entry>,
     /// The keys of `entries`.
-    index: HashTable<(PageHash, usize)>,
+    index: Index,
+    /// Those that no record has closed. Only they need the feed, and the most written pages are not
+    /// among them.
+    open_index: Index,
     /// How many entries each file has, so that most truncations visit none.
     file_entry_counts: BTreeMap<FileId, usize>,
     /// The key that the next eviction tests first.
@@ -81,7 +87,8 @@ impl PageCache {
         let change_bytes = MAX_RECENT_CHANGES_BYTES.min(byte_count / RECENT_CHANGES_DIVISOR);
         Self {
             entries: Slab::new(),
-            index: HashTable::new(),
+            index: Index::new(),
+            open_index: Index::new(),
             file_entry_counts: BTreeMap::new(),
             clock_key: 0,
             used_bytes: 0,
@@ -149,6 +156,9 @@ impl PageCache {
         *self.file_entry_counts.entry(page_id.file).or_default() += 1;
         let key = self.entries.insert(entry);
         self.index.insert_unique(hash.0, (hash, key), |(hash, _)| hash.0);
+        if is_open {
+            self.open_index.insert_unique(hash.0, (hash, key), |(hash, _)| hash.0);
+        }
     }
 
     /// Evicts the next entry, unless it has had a hit since the last pass.
@@ -163,8 +173,11 @@ impl PageCache {
     fn remove_entry(&mut self, key: usize) {
         let entry = self.entries.remove(key);
         self.used_bytes -= entry.get_byte_count();
-        let slot = self.index.find_entry(PageHash::new(entry.page_id).0, |slot| slot.1 == key);
-        slot.expect("the index has every entry").remove();
+        let (hash, is_match) = (PageHash::new(entry.page_id).0, |slot: &(_, usize)| slot.1 == key);
+        self.index.find_entry(hash, is_match).expect("the index has every entry").remove();
+        if let Ok(slot) = self.open_index.find_entry(hash, is_match) {
+            slot.remove();
+        }
         let count = self.file_entry_counts.get_mut(&entry.page_id.file).expect("it has an entry");
         *count -= 1;
         if *count == 0 {
@@ -178,8 +191,14 @@ impl PageCache {
         for &(page_id, position) in &changes.pages {
             let hash = PageHash::new(page_id);
             self.recent_changes.add_record(hash, position);
-            if let Some(key) = self.find_key(page_id, hash) {
-                self.entries[key].apply_change(position);
+            let is_match =
+                |slot: &(_, usize)| slot.0 == hash && self.entries[slot.1].page_id == page_id;
+            if let Ok(slot) = self.open_index.find_entry(hash.0, is_match) {
+                let entry = &mut self.entries[slot.get().1];
+                entry.apply_change(position);
+                if entry.last_position.is_some() {
+                    slot.remove();
+                }
             }
         }
         for &(truncation, position) in &changes.truncations {
