@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::lineage::compute_history_key;
+use surgepage_protocol::page_changes::PageChanges;
 use surgepage_protocol::{Epoch, ServiceError};
 use tokio::sync::{Notify, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::feed::{FeedMember, FrameCursor};
@@ -25,6 +26,10 @@ const FEED_WAIT_PAUSE: Duration = Duration::from_millis(100);
 
 /// A feed that is further behind starts again at the end of the log, with an empty cache.
 const MAX_FEED_LAG_BYTES: u64 = 1 << 30;
+
+/// A feed with a backlog lets other tasks run after this long. Tokio's own limit is 128 frames, or
+/// over 10 ms in a burst, for which every reply on its thread would wait.
+const MAX_FEED_STEP_TIME: Duration = Duration::from_micros(250);
 
 const RESTART_DELAY: Duration = Duration::from_millis(200);
 
@@ -156,7 +161,9 @@ impl SharedCache {
         let history_key = client.get_history_key();
         self.lock_state().pages = Some((history_key, PageCache::new(byte_count, start)));
         self.feed_end.send_replace(start);
+        let mut step_time = Duration::ZERO;
         while let Some(frame) = cursor.read_frame().await {
+            let start_time = Instant::now();
             let (range, changes) = (&frame.range, decode_changes(&frame.range)?);
             let has_history = [frame.lineage.get_history_key(), client.get_history_key()]
                 == [history_key, history_key];
@@ -164,15 +171,24 @@ impl SharedCache {
                 let reason = "the feed is far behind the log, or follows another history";
                 return Err(ServiceError::unavailable(reason).into());
             }
-            let mut state = self.lock_state();
-            state.statistics.feed_bytes += range.get_frame_bytes() as u64;
-            if let Some(pages) = state.find_pages(history_key) {
-                pages.apply_changes(&changes);
+            self.apply_changes(history_key, &changes, range.get_frame_bytes());
+            step_time += start_time.elapsed();
+            if step_time >= MAX_FEED_STEP_TIME {
+                step_time = Duration::ZERO;
+                yield_now().await;
             }
-            drop(state);
-            self.feed_end.send_replace(changes.end);
         }
         Ok(())
+    }
+
+    fn apply_changes(&self, history_key: Epoch, changes: &PageChanges, frame_bytes: usize) {
+        let mut state = self.lock_state();
+        state.statistics.feed_bytes += frame_bytes as u64;
+        if let Some(pages) = state.find_pages(history_key) {
+            pages.apply_changes(changes);
+        }
+        drop(state);
+        self.feed_end.send_replace(changes.end);
     }
 }
 
