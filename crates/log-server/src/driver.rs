@@ -44,8 +44,8 @@ pub(crate) struct DeferredOutput {
     /// A leader's messages without entries. Sending one takes tens of microseconds, for which a
     /// follower's acknowledgement would otherwise wait.
     pub notifications: Vec<(FrameSender, BytesMut)>,
-    /// The connections with earlier replies that the network thread has not written yet. It is
-    /// overloaded then, so the thread of this step writes them.
+    /// The connections with earlier replies that their thread has not taken yet. It lacks a
+    /// CPU then, so the thread of this step writes them.
     pub overdue_senders: Vec<FrameSender>,
     /// Whether [`Driver::unflushed_senders`] has become non-empty.
     pub has_unflushed_replies: bool,

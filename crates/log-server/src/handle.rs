@@ -275,7 +275,7 @@ impl LogHandle {
         result
     }
 
-    /// Writes the replies of each commit, which costs less than a task for each connection.
+    /// Writes the replies of each commit, which would take a fifth of the network thread's time.
     pub(crate) async fn flush_replies(self) {
         loop {
             self.0.reply_wakeup.notified().await;

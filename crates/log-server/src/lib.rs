@@ -1,8 +1,8 @@
 //! Runs one [`surgepage_log::Replica`] on real sockets, files and time.
 //!
 //! The replica sits behind one mutex. Whichever thread has an input steps it and queues its
-//! output, so no input waits for a thread switch. One thread serves clients, one carries the traffic
-//! between replicas, one writes and syncs the segments, and one feeds the subscribers.
+//! output, so no input waits for a thread switch. There is one thread each for requests, the traffic
+//! between replicas, the segments, the replies of a commit, and the subscribers.
 
 mod append_queue;
 mod archive;
@@ -151,7 +151,7 @@ async fn serve_replica(
     damage.into_iter().for_each(|damage| startup::report_damage(&handle, damage));
     let peer_runtime = peer::spawn_peer_thread(&handle)?;
     tokio::spawn(timers::run_timers(handle.clone()));
-    tokio::spawn(handle.clone().flush_replies());
+    threads::spawn_runtime_thread("log-replies")?.spawn(handle.clone().flush_replies());
     tokio::spawn(gate_record::store_records(handle.clone()));
     tokio::spawn(warnings::sample_warnings(handle.clone()));
     tokio::spawn(oversized_batches::measure_oversized_batches(handle.clone()));
