@@ -20,7 +20,7 @@ These need a real device, a shaped link, dedicated cores or many machines, and w
 
 - The rated load does not hold (../measurements/rated-load.md). One run on a starved host failed 3.5 million reads.
 - With one relay's link capped, 150 servers had 2.8 s of pushback (../measurements/where-the-time-goes-on-many-machines.md).
-- A core that can answer 136,000 reads a second answered 87,000 of 100,000 (../design/client/read-overload.md).
+- A core that answers 148,000 reads a second answers 116,000 of 240,000 (../design/store/batching-under-load.md).
 
 ## Remaining cases of fixed bugs
 

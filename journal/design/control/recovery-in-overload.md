@@ -142,5 +142,6 @@ These runs are of eb29e0ed, in a release build on the 2.1 GHz Intel VM, whose ot
 | Case | Result |
 |---|---|
 | A copy is down for 15 s, with both copies on one reserved CPU | In sync within 20 s in three runs of three, and the loss of the other copy failed no read. |
+| The run with `crash-in-overload.toml` above, on reserved CPUs | It served after 23.5 s, while writers had 1.87 of their 4.55 MB/s. No read failed, also when the other copy was killed, and the phase's read p99 was 1.0 ms. Every answer was right. One run. |
 | Two of three servers are wiped in an overload, on reserved CPUs | Every sampled shard was readable after 1.3, 0.1 and 0.1 s, and after 1.8 s without writers. The archive answers until the shards are loaded. |
 | Ten of 100 servers are wiped in a burst, with 2.4 GB of pages, on the shared CPUs | All ten were in sync and serving after 2.3 to 3.5 s. 7 of 100,000 reads failed, all in the second of the fault, which also had 0.5 s of pushback. Every answer was right. One run. |

@@ -83,3 +83,30 @@ More runs of that last workload, whose peak is about 150,000:
 | 210,000 and 420,000 | The same two | It served 143,000 to 160,000. p99 was about 280 ms in the first second after each, and 1.3 to 3.7 ms in the second. |
 
 What remains is the cost of a page in a full batch, under 7 us, and about 8,000 refusals a second, by which the clients' windows find their limit.
+
+## The late build of 0.3.0
+
+```sh
+surgepage bench workloads/read-overload.toml --scale 1.6 --data-scale 1 --page-servers 1 --log-replicas 1 \
+    --no-archive --tls --client-threads 7 --data-dir /dev/shm/surgepage
+```
+
+One run of eb29e0ed on 12 reserved CPUs of the 2.1 GHz Intel VM, without steal. The peak is 148,000 reads a second. Rates are in thousands a second, and those of the overloads are the worker's own counts.
+
+| Offered | Answered | Failed | p99 inside the server, ms | Client's p99 in the second and third second afterwards, ms |
+|--:|--:|--:|--:|---|
+| 112; 128; 144 | All | 0 | 9; 11; 24 | |
+| 160 | 148 | 8% | 97 | |
+| 240 | 116 | 49% | 591 | 0.8; 0.3 |
+| 480 | 188 | 58% | 51 | 3.4; 0.4 |
+| 1,600, of which the generator sent 43% | 126 | 92% | 325 | 305, with the generator still late; 0.3 |
+
+So no read fails below 90% of the peak, and p99 is under 4 ms from 2 s after each overload. **The goal of 90% of the peak in an overload is missed: 78% at 1.6 times, and 85% at 11 times.**
+On a quiet Zen 3 VM with 24 load threads, which sent 88% of the highest rate, the core answered 96,000 of 98,000, then 66,000 of 210,000, and 113,000 and 120,000 of 420,000 and 1.4 million.
+A run of 1770c04f beside builds failed 279 reads at 105,000, in a second with a host stall of 20 ms, and none at 120,000 just after. That may be all there was to the failures at three quarters of the peak.
+
+Without TLS and with four load threads, 192 clients had no failure at 149,000 in three runs, and peaked at 165,000 to 179,000. Four clients got 211,000 to 215,000. A check that asks for three quarters of
+the rate at which four clients fail passed in two runs of the three.
+
+**What stands in the way.** The core answers *more* when the load threads are saturated, so the mild overload is not at the hardware's limit. Its p99 inside the server is six times the 100 ms after which a queue refuses, so some
+clients wait far longer than a round. The likely causes are that unsaturated clients send each request in its own segment and TLS record, and that the shrunken windows return some clients to lone reads. Neither was profiled.
