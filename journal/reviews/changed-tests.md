@@ -164,6 +164,13 @@ A model that wrote none of these changes read each, and wrote the restorations. 
 | d9b15dfe, the control fuzzer | **Was weaker. Restored:** in the new cluster, every call of the node's and the administrator's roles now follows the moves. |
 | 1c3465e1, the guard's light log of 6% | **Accepted.** The 10% held only with a nominal cost that was 32 times too low, at which the real guard exempted 0.4%. The bound is tested from both sides: 6% is not slowed, and 45% gets 6 to 7%. |
 
+Two tests failed in a CI run at a load of 150-190, and the model that traced them changed them:
+
+| Test | Cause and change |
+|---|---|
+| `position_outside_the_retention_is_too_old_and_names_a_readable_one` | It took `log-start` as proof of deletion. A pass writes that first, then deletes the segments, and last the index's runs, which serve the position until then. With the pauses of f764eb1e between deletions, 4 of 11 runs got a page. It now waits until no segment and no run holds the position. The assertions are unchanged. |
+| `batch_over_600_000_pages_stays_within_the_memory_limit` | One read's timeout of 60 s covered 4.9 GB of images, so it required 82 MB/s of a shared disk. That timeout now starts when replay has finished, and replay must advance every 60 s. It no longer bounds the total time of replay. The memory limit and the reads are unchanged. |
+
 The simulator's check of a worker's oldest readable position changed too, by the same model, because [it forbade documented behavior](safety-checks.md#failed-seeds).
 
 ### The deleted tests of claims and moves

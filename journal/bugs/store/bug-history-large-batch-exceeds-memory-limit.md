@@ -33,6 +33,9 @@ With an archive, a worker now takes the same steps once a writer has waited for 
 The first version started at a usage of 0.95, and writers stayed stopped at 0.93: beyond the middle of that range the admitted rate is below the recent one, so it decays to nothing.
 Usage had hardly fallen with 87% of the history gone, because a page's lists of versions keep their capacity.
 
+The 600,000 pages no longer fit in 128 MiB: 3% of the batch waits until every image is written and half of the history is dropped. Release builds of 1770c04f and 5a5f6a57
+both took 10 s for that, in one run each on a busy machine. Dropping applied history before replay has finished would shorten the wait, but would also drop it where replay alone frees enough.
+
 One position is indexed in one step, so the leader refuses over 4 MiB of page records at a position. Indexing part of a position would need a commit
 to wait for the rest, or a restart to skip that part.
 

@@ -86,7 +86,11 @@ async fn position_outside_the_retention_is_too_old_and_names_a_readable_one() {
     wait_until("retention has deleted the position", async || {
         history.append_records(&writer, 1 << 20).await;
         wait_until_archived(&client, history.end).await;
-        (archive.read_log_start().await.unwrap() > expired).then_some(())
+        // A pass records the log's start first. Its segments and runs are readable until deleted.
+        (archive.read_log_start().await.unwrap() > expired
+            && archive.list_next_segments(Position(0)).await.unwrap().is_empty()
+            && archive.list_runs().await.unwrap().iter().all(|run| run.range.start >= expired))
+        .then_some(())
     })
     .await;
     let error = client.get_page(PageId::new(1, 0), expired).await.unwrap_err();

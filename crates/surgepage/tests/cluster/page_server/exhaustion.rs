@@ -226,6 +226,23 @@ async fn batch_over_600_000_pages_stays_within_the_memory_limit() {
     let batch: Vec<_> =
         page_ids.clone().flat_map(|page_id| encode_write(page_id, 0, &[7])).collect();
     scenario.append_batch(&batch).await;
+    // The end of the batch may wait for 4.9 GB of images, whose duration measures the disk. So the
+    // reads' timeout starts once the batch is indexed, or replay can free no more memory for it.
+    let mut image_count = 0;
+    loop {
+        let is_finished = |status: &WorkerStatus| {
+            let is_full = status.problems.iter().any(|problem| problem.kind == "page_memory_full");
+            status.received >= scenario.history.end
+                || (is_full && status.applied == status.received)
+        };
+        let has_advanced =
+            |status: &WorkerStatus| status.images_written > image_count || is_finished(status);
+        let status = scenario.wait_for_status("replay advances", has_advanced).await;
+        if is_finished(&status) {
+            break;
+        }
+        image_count = status.images_written;
+    }
     for page_id in page_ids.rev().step_by(6_000) {
         let page = scenario.client.get_page(page_id, scenario.history.end).await;
         assert!(page.unwrap().expect("the page is written").contains(&7));
