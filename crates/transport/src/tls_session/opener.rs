@@ -4,13 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use aws_lc_rs::aead::{Aad, LessSafeKey, UnboundKey};
 use bytes::BytesMut;
 use tokio_rustls::rustls::{AlertDescription, ContentType, Error, InvalidMessage, PeerMisbehaved};
 
-use super::keys::{SharedState, TrafficKey, TrafficSecrets};
+use super::keys::{OpeningKey, SharedState, TrafficKey, TrafficSecrets};
 use super::{
-    HEADER_BYTES, KEY_UPDATE, KEY_UPDATE_REQUEST, MAX_RECORD_BYTES, TAG_BYTES, convert_error,
+    HEADER_BYTES, KEY_UPDATE, KEY_UPDATE_REQUEST, MAX_RECORD_BYTES, convert_error,
     parse_record_length,
 };
 
@@ -18,20 +17,21 @@ use super::{
 pub(super) const MAX_RECORDS_WITHOUT_DATA: u8 = 32;
 
 pub(crate) struct RecordOpener {
-    key: TrafficKey<LessSafeKey>,
+    key: TrafficKey<OpeningKey>,
     records_without_data: u8,
     /// The alert or invalid record that ended the session. No later record is opened.
     end: Option<Box<Error>>,
     shared: Arc<SharedState>,
 }
 
-fn create_key(secrets: TrafficSecrets) -> TrafficKey<LessSafeKey> {
-    TrafficKey::new(secrets, |algorithm, key| UnboundKey::new(algorithm, key).map(LessSafeKey::new))
-}
-
 impl RecordOpener {
     pub(super) fn new(secrets: TrafficSecrets, shared: Arc<SharedState>) -> Self {
-        Self { key: create_key(secrets), records_without_data: 0, end: None, shared }
+        Self {
+            key: TrafficKey::new(secrets, OpeningKey::new),
+            records_without_data: 0,
+            end: None,
+            shared,
+        }
     }
 
     /// Returns whether more data can follow, or the error that ended the session.
@@ -57,8 +57,7 @@ impl RecordOpener {
                 self.end_session(Error::PeerSentOversizedRecord);
             } else if let Some(record) = input.split_off(..length) {
                 let start = output.len();
-                output.resize(start + length.saturating_sub(HEADER_BYTES + TAG_BYTES), 0);
-                let result = self.open_record(record, &mut output[start..]);
+                let result = self.open_record(record, output);
                 output
                     .truncate(start + result.map_err(|error| self.end_session(error)).unwrap_or(0));
             } else {
@@ -68,15 +67,13 @@ impl RecordOpener {
         input
     }
 
-    /// Decrypts `record` into `plaintext`, and returns the length of its application data.
+    /// Appends the plaintext of `record` to `output`, and returns the length of its application data.
     #[inline]
-    fn open_record(&mut self, record: &[u8], plaintext: &mut [u8]) -> Result<usize, Error> {
-        let (header, payload) = record.split_at(HEADER_BYTES);
-        let (ciphertext, tag) =
-            payload.split_last_chunk::<TAG_BYTES>().ok_or(Error::DecryptError)?;
-        let (nonce, key) = (self.key.take_nonce(), &self.key.key);
-        key.open_separate_gather(nonce, Aad::from(header), ciphertext, tag, plaintext)
-            .map_err(|_| Error::DecryptError)?;
+    fn open_record(&mut self, record: &[u8], output: &mut BytesMut) -> Result<usize, Error> {
+        let ((header, payload), start) = (record.split_at(HEADER_BYTES), output.len());
+        let nonce = self.key.take_nonce();
+        self.key.key.open_payload(nonce, header, payload, output)?;
+        let plaintext = &output[start..];
         // The content is followed by its type, and then by zeros as padding.
         let length = plaintext.iter().rposition(|byte| *byte != 0);
         let length = length.ok_or(PeerMisbehaved::IllegalTlsInnerPlaintext)?;
@@ -99,7 +96,8 @@ impl RecordOpener {
         match (content_type, content) {
             (ContentType::ApplicationData, _) => {}
             (ContentType::Handshake, KEY_UPDATE | KEY_UPDATE_REQUEST) => {
-                self.key = create_key(self.shared.lock_keys().update_receiving_secrets()?);
+                let secrets = self.shared.lock_keys().update_receiving_secrets()?;
+                self.key = TrafficKey::new(secrets, OpeningKey::new);
                 self.shared.is_update_requested.fetch_or(content == KEY_UPDATE_REQUEST, Relaxed);
             }
             (ContentType::Alert, &[_level, description]) => {

@@ -4,12 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use aws_lc_rs::aead::{Aad, TlsProtocolId, TlsRecordSealingKey};
-use bytes::{Buf, BufMut};
+use bytes::Buf;
 use tokio_rustls::rustls::crypto::cipher::make_tls13_aad;
-use tokio_rustls::rustls::{AlertDescription, ContentType, Error};
+use tokio_rustls::rustls::{AlertDescription, ContentType};
 
-use super::keys::{SharedState, TrafficKey, TrafficSecrets};
+use super::keys::{SealingKey, SharedState, TrafficKey, TrafficSecrets};
 use super::{KEY_UPDATE, MAX_PLAINTEXT_BYTES, TAG_BYTES, convert_error};
 
 const WARNING_LEVEL: u8 = 1;
@@ -17,17 +16,10 @@ const FATAL_LEVEL: u8 = 2;
 
 /// Every record that it returns must be sent, in order.
 pub(crate) struct RecordSealer {
-    key: TrafficKey<TlsRecordSealingKey>,
+    key: TrafficKey<SealingKey>,
     /// How many records one key may encrypt.
     pub(super) max_record_count: u64,
     shared: Arc<SharedState>,
-}
-
-fn create_key(secrets: TrafficSecrets) -> TrafficKey<TlsRecordSealingKey> {
-    // This type of key also refuses a nonce that does not increase.
-    TrafficKey::new(secrets, |algorithm, key| {
-        TlsRecordSealingKey::new(algorithm, TlsProtocolId::TLS13, key)
-    })
 }
 
 impl RecordSealer {
@@ -36,7 +28,7 @@ impl RecordSealer {
         max_record_count: u64,
         shared: Arc<SharedState>,
     ) -> Self {
-        Self { key: create_key(secrets), max_record_count, shared }
+        Self { key: TrafficKey::new(secrets, SealingKey::new), max_record_count, shared }
     }
 
     /// Consumes as much of `plaintext` as fits in a record, and appends that record to `output`.
@@ -65,7 +57,7 @@ impl RecordSealer {
         self.shared.is_update_requested.store(false, Relaxed);
         self.seal_record(ContentType::Handshake, &mut &*KEY_UPDATE, output)?;
         let secrets = self.shared.lock_keys().update_sending_secrets().map_err(convert_error)?;
-        self.key = create_key(secrets);
+        self.key = TrafficKey::new(secrets, SealingKey::new);
         Ok(())
     }
 
@@ -78,20 +70,11 @@ impl RecordSealer {
     ) -> io::Result<()> {
         let length = plaintext.remaining().min(MAX_PLAINTEXT_BYTES);
         let (header, trailer) = (make_tls13_aad(length + 1 + TAG_BYTES), [content_type.into()]);
-        let (nonce, aad, key) = (self.key.take_nonce(), Aad::from(header), &mut self.key.key);
+        let nonce = self.key.take_nonce();
         output.extend_from_slice(&header);
-        let result = if let Some(content) = plaintext.chunk().get(..length) {
-            let result = key.seal_out_of_place_append(nonce, aad, content, &trailer, output);
-            plaintext.advance(length);
-            result
-        } else {
-            let start = output.len();
-            output.put(plaintext.take(length).chain(&trailer[..]));
-            key.seal_in_place_separate_tag(nonce, aad, &mut output[start..])
-                .map(|tag| output.extend_from_slice(tag.as_ref()))
-                .inspect_err(|_| output.truncate(start))
-        };
-        result.map_err(|_| convert_error(Error::EncryptError))
+        let result =
+            self.key.key.seal_payload(nonce, &header, (plaintext, length), &trailer, output);
+        result.map_err(convert_error)
     }
 
     #[cfg(test)]

@@ -1,15 +1,18 @@
 //! The keys of a session, and the state that its two directions share.
 
+mod cipher;
+
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM, Algorithm, Nonce};
-use aws_lc_rs::error::Unspecified;
 use tokio_rustls::rustls::client::ClientConnectionData;
-use tokio_rustls::rustls::crypto::cipher::{self, Iv};
+use tokio_rustls::rustls::crypto::cipher::{Iv, NONCE_LEN, Nonce};
 use tokio_rustls::rustls::kernel::KernelConnection;
 use tokio_rustls::rustls::server::ServerConnectionData;
 use tokio_rustls::rustls::{AlertDescription, ConnectionTrafficSecrets, Error};
+
+use self::cipher::CipherLibrary;
+pub(super) use self::cipher::{OpeningKey, SealingKey};
 
 /// The next record's sequence number, and its key.
 pub(super) type TrafficSecrets = (u64, ConnectionTrafficSecrets);
@@ -73,15 +76,14 @@ pub(super) struct TrafficKey<Key> {
 impl<Key> TrafficKey<Key> {
     pub fn new(
         (sequence_number, secrets): TrafficSecrets,
-        create_key: impl FnOnce(&'static Algorithm, &[u8]) -> Result<Key, Unspecified>,
+        create_key: impl FnOnce(CipherLibrary, &[u8]) -> Key,
     ) -> Self {
-        let (algorithm, key, iv) = match secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&AES_128_GCM, key, iv),
-            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&AES_256_GCM, key, iv),
-            _ => unreachable!("only AES-GCM suites are enabled"),
+        let (ConnectionTrafficSecrets::Aes128Gcm { key, iv }
+        | ConnectionTrafficSecrets::Aes256Gcm { key, iv }) = secrets
+        else {
+            unreachable!("only AES-GCM suites are enabled");
         };
-        let key = create_key(algorithm, key.as_ref()).expect("the key has its algorithm's length");
-        Self { key, iv, sequence_number }
+        Self { key: create_key(CipherLibrary::select_for_cpu(), key.as_ref()), iv, sequence_number }
     }
 
     pub fn get_record_count(&self) -> u64 {
@@ -90,9 +92,9 @@ impl<Key> TrafficKey<Key> {
 
     /// Returns the next record's nonce, and never the same one twice.
     #[inline]
-    pub fn take_nonce(&mut self) -> Nonce {
-        let nonce = cipher::Nonce::new(&self.iv, self.sequence_number);
+    pub fn take_nonce(&mut self) -> [u8; NONCE_LEN] {
+        let nonce = Nonce::new(&self.iv, self.sequence_number);
         self.sequence_number = self.sequence_number.strict_add(1);
-        Nonce::assume_unique_for_key(nonce.0)
+        nonce.0
     }
 }
