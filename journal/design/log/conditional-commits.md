@@ -33,7 +33,6 @@ The calculated chance of a needless refusal for each page, with 32 MiB, by the n
 A page that is not in its bucket has changed no later than the bucket's oldest entry. I first built four pairs, having sized them for a 2 ms
 window. An overloaded log proved that wrong: 48 writers with full windows were 50 MB behind, and all three runs met needless conflicts. The distance needs a pass over the table
 once in 550 GB.
-The client's cache uses the same table to guard its fills.
 
 The leader builds the table at the first condition of its term, from the entries in memory, and frees it after a minute without one. It
 refuses a position before those entries. So a log without conditions pays one branch for each batch.
@@ -59,5 +58,20 @@ follower of 0.2.0 forwards it. With a new frame kind, both would close the conne
 
 ## Measurements
 
-`log_throughput --disjoint-pages`, with and without `--conditional`, compares the two rates. There is no valid result yet: on the saturated machine even the unconditional runs saved only
-164-274 MB/s of the offered 350.
+`log_throughput --disjoint-pages --tls --shared-cores 5`, with and without `--conditional`: 48 writers, three replicas on five CPUs of a 2.1 GHz Intel Xeon VM,
+in memory, with the release build of 4b2f7c06. No run had a conflict.
+
+| Load | Unconditional | Conditional | Goal |
+|---|---|---|---|
+| 350 MB/s in batches of 112 records: saved | All | All | All |
+| Commit p99, ms | 4.2 | 13.1, 3.7, 3.2 | Under 10 |
+| Cores of all replicas | 3.07; 2.81 and 2.86 on random pages | 3.13, 3.04, 3.02 | One more |
+| One batch of 4 records in flight for each writer, commits a second | 53,700; 44,800 | 51,000; 46,500 | 90% |
+| Saturation, with 3 batches of 112 in flight, MB/s | 640, 622, 642 | 566, 548, 547 | 90% |
+
+**At saturation, conditions keep 85 to 88%, which misses the goal.** The leader's network thread is then the limit, while the unconditional log is limited by its five CPUs.
+A condition costs that thread about 70 ns for each record: a second split and a hash, the miss in the table, the check and the update. Sharing the split with validation
+would save about a tenth of that, but a refused batch must not reach `IndexGrowth`.
+
+The first measurement, without LTO, gave 397 and 413 MB/s, or 66%. These changes together raised it to 503 and 523: a tight loop loads the buckets, once instead of twice;
+an update has no branch; absent reservations are skipped; and [batches are read once for their checksums](commit-tail.md#work-for-each-record). Huge pages for the table gained nothing.

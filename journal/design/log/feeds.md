@@ -35,6 +35,20 @@ replica and reports its parent. Counting replies instead of time keeps a member 
 A new parent's connection opens before the old source closes, so a firewall between members costs no delay: after three reports, a
 member stays on a replica for 10 s.
 
+### Members without enough CPU time
+
+With 48 caching clients on a saturated machine, the replicas sent up to 11 feeds. Reading the code gave four paths to a replica, which all open when every member lags at once:
+
+| Path | Remedy |
+|---|---|
+| A member left a lagging parent at once. | It reports the parent, and keeps it until the successor has answered. Each recent report doubles the allowed lag, up to four times. |
+| Each reported parent was a leaf for 10 s, so the relays became too few for the leaves. | The earliest penalty then ends. |
+| Every member with three reports used a replica. | At most two do, and further reports are ignored. |
+| A cache that fell behind its own member's buffer subscribed to a replica. | It empties itself, and continues at the newest frame. |
+
+So the leader assigns at most four members to the replicas, which a test checks under random reports. A member that is over 2 s behind its parent's buffer still catches up from
+a replica. [The cache's runs](../client/page-cache.md#measurements) have the counts. The results below precede this change, which should add up to one assignment, or 100 ms, to the lag after a pause.
+
 ## Results
 
 `compute_bench read-nodes --rates 5 --seconds 5 --backlog 0 --shared-buffers 16MB`, 47 nodes on 24 cores at a load average of 50 to 85.
