@@ -143,6 +143,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [The independent check of the promises](measurements/fault-runs.md)
 - [The full-rate runs](measurements/full-rate-runs.md)
 - [Where the time goes on one machine](measurements/where-the-time-goes.md)
+- [0.3.0 on a real disk, and on other workloads](measurements/real-disk.md)
 - [Runs of releases 0.1.0 and 0.1.1](measurements/earlier-releases.md)
 - [Other workloads against 2a70dea](measurements/other-workloads.md)
 - [Comparing the replay policies](measurements/policy-comparison.md)
