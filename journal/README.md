@@ -167,6 +167,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [What deletes, trims or overwrites](reviews/deletions.md)
 - [Faults that other page servers have had](reviews/known-faults.md)
 - [A model's test of moves, forced recoveries and the archive](reviews/moves-and-recoveries.md)
+- [A model's recorded check of the promises to native clients](reviews/recorded-check.md)
 - [A model's test of transactions and caches on real processes](reviews/transactions-test.md)
 - [A model's test of hedged S3 requests, `log recover`, subscriptions and containers](reviews/archive-access-and-recovery-test.md)
 - [A model's test of announced truncations, full page servers, slow CPUs and read turns](reviews/pushback-test.md)
