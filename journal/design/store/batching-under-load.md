@@ -108,5 +108,17 @@ A run of 1770c04f beside builds failed 279 reads at 105,000, in a second with a 
 Without TLS and with four load threads, 192 clients had no failure at 149,000 in three runs, and peaked at 165,000 to 179,000. Four clients got 211,000 to 215,000. A check that asks for three quarters of
 the rate at which four clients fail passed in two runs of the three.
 
-**What stands in the way.** The core answers *more* when the load threads are saturated, so the mild overload is not at the hardware's limit. Its p99 inside the server is six times the 100 ms after which a queue refuses, so some
-clients wait far longer than a round. The likely causes are that unsaturated clients send each request in its own segment and TLS record, and that the shrunken windows return some clients to lone reads. Neither was profiled.
+Three more runs on those CPUs, without steal. The first went straight from 144,000 to the overloads. The others are the whole workload at `--scale 2.1`, which proved too high:
+
+| Build; load average of the other CPUs | Offered: answered, in thousands a second |
+|---|---|
+| eb29e0ed; 29 | 144: all. 240: 209. 480: 224 |
+| 4b2f7c06; 80 | 147: 136. 168: 101. 189: 94. 210: 73. 315: 133. 630: 92. 2,100: 53 |
+| 4b2f7c06; 73 | 147: 127. 168: 113. 189: 110. 210: 84. 315: 142. 630: 130. 2,100: 87 |
+
+The generator did not send 66 to 76% of the highest rate, and p99 in the third second after the two largest overloads was 11 and 117 ms in one of those runs, and under 1 ms in the other.
+The two builds were not alternated, so the difference between them may be the machine's.
+
+**What stands in the way.** The worker has two states. In the good one, its p99 is 50 ms and it answers over 200,000. A profile there has 42 to 47% in the kernel, 12 to 14% in AES-GCM and 11 to 13% in copies, and it receives one segment for five to nine reads.
+In the bad one, its p99 is 400 to 700 ms, so some clients wait far longer than the 100 ms after which a queue refuses. A mild overload that lasts leads there: in all three such runs, on both processors, the rate fell phase after phase to
+half or two thirds of the peak. The likely cause is that refusals shrink some clients' windows until they send lone reads again. The bad state was not profiled, and nothing was changed for it.
