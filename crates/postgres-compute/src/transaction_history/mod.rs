@@ -99,15 +99,26 @@ impl TransactionHistory {
             find_transaction_end(&scanned, xid)
         };
         let scan = self.0.scan_to_log_end(end, |scanned| visit_record(scanned, &mut min_start));
-        let (mut position, mut step_bytes) = (scan.await?.break_value(), FIRST_STEP_BYTES);
+        let log_end = match scan.await? {
+            Break(position) => return Ok(position),
+            Continue(log_end) => log_end,
+        };
+        let (mut position, mut step_bytes) = (None, FIRST_STEP_BYTES);
         while position.is_none() && end > min_start {
             let start = self.step_back(end, &mut step_bytes).await?;
             let visit = |scanned: ScannedRecord| visit_record(scanned, &mut min_start);
             (position, end) = (self.0.scan_archive(start, end, visit).await?, start);
         }
-        match position {
-            Some(position) => Ok(position),
-            None => refuse!("transaction {xid} has not ended since LSN {}", Lsn(self.0.log_start)),
+        match (position, log_end) {
+            (Some(position), _) => Ok(position),
+            (None, LogEnd::Saved(_)) => {
+                refuse!("transaction {xid} has not ended since LSN {}", Lsn(self.0.log_start))
+            }
+            (None, LogEnd::Archived(end)) => refuse!(
+                "the archive has no end of transaction {xid}, and the log service does not answer, \
+                 so it may have ended after LSN {}",
+                Lsn(end)
+            ),
         }
     }
 

@@ -119,5 +119,6 @@ fn times_and_ids_are_found_in_a_long_log() -> Result<()> {
         run_cluster_command(&database, &["restore", "--no-wait", "--at", time, "--dir", path])
     };
     assert_error_contains(restore_at(&commits[11].1), "earlier commits may be missing");
+    assert_error_contains(database.start_node(&["--before-xid=99999999"]), "may have ended after");
     restore_at(&commits[10].1).map(drop)
 }
