@@ -161,6 +161,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A model's review of the store's format version 5](reviews/store-version-5.md)
 - [A model's test of PostgreSQL's metadata on real processes](reviews/postgres-metadata-test.md)
 - [A model's test of automatic failover](reviews/failover-test.md)
+- [A model's final check of the PostgreSQL promises](reviews/postgres-final-check.md)
 - [The checks of 0.3.0's safety fixes](reviews/safety-checks.md)
 - [A model's test of versions that a copy takes from its peer](reviews/peer-versions-test.md)
 - [A model's test of the commit path, skipped records and hint bits](reviews/commit-path-test.md)
