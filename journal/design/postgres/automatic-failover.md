@@ -89,6 +89,46 @@ successor, but not the last tenth. The kept cache was not measured without the l
 | No false failover in 30 minutes | 165 s of 64 clients, a write cap of 10 kB/s in every other period, and 23 kills of the log's leader | None |
 | Ten minutes of a silent archive | 5 minutes: 496 rounds of `CREATE TABLE`, two checkpoints, `DROP TABLE` and logical decoding | Median 0.10 s, longest 0.49 s |
 
+## The figures of 0.3.0
+
+The method is that above, with optimized builds, and moto behind a proxy as the archive. The load average was 45-190.
+
+**Seconds from the last commit on the old primary to the first on the new one.** Each cell has three runs with 3 nodes (df4b5b8b), and two with 48 (5a5f6a57), on shared CPUs.
+The preferred nodes were the first, the middle and the last in the host list. All 62,016 acknowledged commits were present, and pgbench's balances were right.
+
+| Nodes | Archive | Kill | Pause | Partition from the log | Switchover | Stopped postmaster\* |
+|---|---|---|---|---|---|---|
+| 3 | No delay | 3.32-3.42 | 4.14 | 3.22-3.51 | 0.13-0.24 | 3.64-3.76 |
+| 3 | 150 ms a request | 3.87-3.90 | 4.13-4.14 | 3.72-3.87 | 0.29-0.39 | 3.54-4.19 |
+| 3 | Silent | 3.53-3.67 | 4.12-4.15 | 3.33-3.38 | 0.13-0.21 | 3.55-4.04 |
+| 48 | No delay | 3.54-3.84 | 3.35-3.49 | 3.38-3.51 | 0.22-0.27 | Not run |
+| 48 | 150 ms a request | 3.61-3.79 | 3.32-4.47 | 3.75-3.92 | 0.32-0.50 | Not run |
+| 48 | Silent | 3.35-3.39 | 3.31-4.47 | 3.36-3.43 | 0.26-0.32 | Not run |
+
+\* From the signal, since its sessions keep committing.
+
+All 69 meet the goals. So did 60 runs of 1770c04f on reserved CPUs, whose longest were 4.47 s and 0.47 s.
+
+**The new primary's rate** on 600 MB with 60 MB of shared buffers and the default cache, as a share of the old one's last 10 s. pgbench had 8 clients. The cluster
+and each node with its clients had 4 reserved CPUs, and files were in memory. Times are from the kill, and commits resumed at about 3.4 s. Semicolons separate df4b5b8b and 5a5f6a57.
+
+| Workload | Old tps | Second ending at 5.4 s | Mean of the last 3 s before 10 s | Mean after 11 s |
+|---|---|---|---|---|
+| The default script | 7,024-7,616 | 1.21, 1.05; 1.10, 1.02 | 1.22, 1.08; 1.14, 1.04 | 1.26, 1.19; 1.25, 1.04 |
+| The same, in the first run after the import | 2,980; 3,177 | 2.74; 2.55 | 2.79; 2.65 | 2.77; 2.53 |
+| Select-only | 72,000-114,000 | 0.92, 1.23, 1.06; 0.95, 1.02, 0.74 | **0.77**, 1.28, 1.25; 1.32, 1.35, 0.97 | 0.79, 1.23, 0.85; 0.88, 1.26, 0.68 |
+| The same, with a successor that restarts 1 s before the kill | 75,000, 112,000 | 0.91, 0.71 | 1.30, 0.95 | 1.50, 0.68 |
+
+- 13 of 14 runs had 90% within 10 s. The other had 92% in its second second, and then stayed at 75-81%. Warm nodes vary as much on this machine, so it was not warming up.
+- An earlier series of 1770c04f had everything on the same 6 CPUs: 2.28, 0.72 and 1.36, and select-only 1.02, 0.89 and 0.93.
+- The restarted successor had reached 20% before [misses fetched whole extents](postgres-page-cache.md#cold-random-reads). The two were not run in turn.
+- The first run after the import is no gain of ours. A profile of such a primary shows sequential scans over dead rows, which its successor's profile lacks.
+- Not measured: a database larger than the cache, of which the successor holds only three quarters.
+
+**No false failover** in 1,833 s of ce4f78fb. The primary had 2 shared CPUs with 64 writing and 4 reading clients. The log's leader was killed 112 times, 71 of them during pushback.
+`max_apply_lag` was 2 MB, and replay was capped at 1% of a core in every other half minute. 1,124 of 1,626 samples of `status` showed pushback. No session was closed,
+no commit of about 60,000 was lost, and the longest gap between commits was 1.58 s.
+
 ## Silence across leaders
 
 A leader that changed at least every 3 s prevented every failover.

@@ -73,6 +73,36 @@ for a transaction, and the cluster and the agent alone take over a third of it.
 An eviction of a dirty page waits for the log only if the page changed after the last flush. Under a commit load its page is older than that,
 so nothing was built for it. A miss already asks at the page's last written LSN or a position of 100 ms ago, so it does not wait for the log.
 
+## The figures of 0.3.0
+
+Each ratio is of the means of three alternating 2 s runs on 12 reserved CPUs. Other work shared the disk. It stalled both servers in the runs marked \*, where stock's slowest run had 700-1,000 tps.
+
+| Ratio to stock with 8 and 32 clients | 5a5f6a57 | 4b2f7c06 | With a steadier disk, in four or five runs |
+|---|---|---|---|
+| pgbench in buffers | 0.91, 0.76 | 1.75\*, 0.92 | 0.76, 0.79; 0.79, 0.76 |
+| Orders in buffers | 0.84, 0.84 | 1.10\*, 0.86 | |
+| pgbench, ten times the buffers and cache | 1.01, 1.13 | 1.08, 0.95 | |
+| Orders, ten times | 0.92, 0.77 | Not run | |
+| pgbench in buffers, all files in memory | 0.58, 0.66 | | |
+
+The goal of 1.0 in buffers is missed, and by more the faster the disk is. With 8 clients, wait samples give a commit 645 us on the node, which is one and a half round trips, and 470 us on stock.
+Without a disk a transaction takes 325 us more than on stock, so the cost is the wake-ups and CPU time of each flush. The node's CPU time in a profile on shared CPUs:
+
+| PostgreSQL | Log replicas | Agent | Page servers | pgbench |
+|--:|--:|--:|--:|--:|
+| 33% | 35% | 13% | 12% | 7% |
+
+Twice stock on shared cores would need the cluster to cost nothing. No run had the replicas on machines of their own.
+
+| Attempt | Stock, 8 clients | Before | After | With 32 clients |
+|---|---|---|---|---|
+| Spin for 50 us before sleeping on `WALWriteLock` after a flush | 8,050-9,438 | 6,412-7,085 | 6,233-6,766 | 11,957-12,737 to 11,836-13,095 |
+| Two flushes at a time, and a leader that seals a lone writer's second entry at once | 8,043-8,793 | 6,435-6,752 | 6,340-6,717 | 12,258-15,041 to 11,605-14,721 |
+| No polling for pages in backends, ten times the buffers | 2,631-3,415 | 3,035-4,004 | 2,008-3,881 | 6,630-7,696 to 6,111-7,720 |
+| Nor in the agent | | | 2,550-4,163 | 4,162-7,798 |
+
+None was kept. The wrong guess was a convoy on that lock: it has 1% of the wait samples. Passing WAL to the agent in shared memory was not built, since the write of `pg_wal` is 0.5% of the profile.
+
 ## Test
 
 `group_commit` runs commits beside a bulk load and segment switches, with 32 kB of WAL buffers. Without the second wait, the flush position passed

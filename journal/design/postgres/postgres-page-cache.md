@@ -87,7 +87,16 @@ in an extent requests the rest of it, without waiting. Three runs of each, on 12
 | The second miss requests its extent | 10,000 lookups | 705-864 | 1,754-2,129 | 415-677 |
 | | Bitmap scan | 262-542 | 598-785 | 1,145-1,358 |
 
-The bitmap scan lost, because all I/O workers waited for one extent at a time. A worker now also requests the next eight.
+The bitmap scan lost, because all I/O workers waited for one extent at a time. A worker now also requests the next eight. Two later series:
+
+| Query | Stock | Node | Ratio |
+|---|---|---|---|
+| 10,000 lookups | 874-1,374; 811-824 | 467-723; 384-590 | 0.50; 0.57 |
+| Bitmap scan | 286-706; 257-505 | 357-505; 311-359 | 0.78; 0.83 |
+| Range scan | 219-256; 179-188 | 381, 248, 254; 419, 205, 221 | 1.21; 1.53 |
+| Sequential scan | 256-272; 235-272 | 242-253; 183-206 | 0.94; 0.78 |
+
+The first range scan of a series is the first query after the load, and is always slower. That was not traced. It took 321 ms before this change, in one run.
 
 | When | Verdict |
 |---|---|

@@ -10,6 +10,8 @@ Right after a commit, a read took 2.0 ms at p50 and 5.8-10 at p99. The leader he
 until a timer that rounds up to the next millisecond. It now paces entries only for two or more writers: 0.60 ms and 1.55, against 0.13 and
 0.24 under `'replica'`. Both ran on reserved CPUs of a busy machine.
 
+Four series of 2,000 reads on the code of 0.3.0 missed no commit. p50 was 0.76-0.89 ms against 0.16-0.18, and p99 was higher by 0.93, 0.98, 1.86 and 2.54 ms. The last is above the goal of 2 ms.
+
 ## Where a statement waits
 
 The target is the log's saved position, which the leader confirms with a majority. It involves no primary, so a change of primary cannot

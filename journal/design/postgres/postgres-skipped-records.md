@@ -76,6 +76,9 @@ Two libraries with wrong results give the floors for pgbench's WAL. They ran in 
 So PostgreSQL's own replay does not reach 400 MB/s of such WAL on this CPU, and the library is now about level with it. Lookups and invalidations are still 40% of the samples, most of it
 cache misses and atomic instructions. With bulk settlement the profile is flat.
 
+From the log to the end of replay, on 12 reserved CPUs, two series of `compute_bench read-nodes` gave 471-651 and 508-576 MB/s of bulk settlement, and 196-299 and 192-272 with `--small-transactions`.
+That node has pgbench's branches in its buffers, so a record of most transactions still needs redo. No primary on those CPUs wrote over 113 MB/s, so lag at 400 MB/s was not measured.
+
 ## Test
 
 `page_cache::read_pages_after_skipped_run` updates 400 cached pages, and returns a stale sum if either path omits its invalidation.
