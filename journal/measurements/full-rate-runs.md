@@ -171,3 +171,80 @@ The first two had a p99 of 15 ms in second 0, with punctual load threads. That a
 
 One more full-rate run on the Intel VM, with the changes to the store, the guard and the read order, is void with 24% steal; four light tests ran beside it. It saved 64% of the burst on 11.4 busy cores,
 at a read p99 of 95 ms. No read failed, and every answer was right.
+
+## The last changes of 0.3.0
+
+All with TLS, on otherwise idle 32-CPU Zen 3 VMs, one VM for each table. No page was wrong and no record was lost. Figures are the burst's, and slow seconds the whole run's.
+"Absorb" is `month-end-absorb.toml --scale 1 --time-scale 0.01` in memory.
+
+**These virtual CPUs are probably hardware threads of a shared host.** One ran AES at 2.7 to 3.4 GB/s alone, and the median one at 1.8 to 2.2 when all 32 ran it.
+A thread that is over 55% busy can therefore fall behind without any steal. The full rate keeps about 27 of them busy.
+
+At 1770c04f. Bursts of the full-rate run are 20 s, and all runs are void:
+
+| Run | Server cores; load threads; log CPUs | Steal | Saved | Failed reads | Read p99, ms | Commit p50, ms | What limited it |
+|---|---|--:|--:|--:|--:|--:|---|
+| Full rate | 16; 10; 5 | 14% | 62% | 87,128 | | 1,245 | The host |
+| Full rate | 16; 8; 7 | 1.4% | 91% | 75,840 | | 1,122 | Full workers, and late load threads |
+| Full rate | 18; 9; 4 | 1.5% | 87% | 116,896 | | 1,139 | The log, and late load threads |
+| `--scale 0.75` | 16; 10; 5 | 6.3% | 99% | 0 | 28 | 897 | The host |
+| Steady | 16; 10; 5 | 0.79% | All | 0 | 50 | 319 | The log, without pushback |
+| Absorb | 12; 13; 6 | 0.59% | All | 0 | 8.0 | 4.0 | Workers 92% busy |
+
+On the Intel VM, that commit's full-rate run saved everything without pushback at 0.47% steal: read p99 2.7 ms, commit p99 8.8 ms, 13.9 busy cores. Five of its six slow seconds
+are consecutive and probably those of a `perf` recording. The sixth is the burst's second one.
+
+With [the cipher and the checksum](../design/operations/transport-security.md#aes-gcm-on-zen-3), and [one more CPU for the log](../design/operations/load-generator.md#the-logs-cpus). All saved everything, except the first two:
+
+| Run | Server cores; load threads; log CPUs | Steal | Read p99, ms | Commit p99, ms | Slow seconds | Busy cores |
+|---|---|--:|--:|--:|--:|--:|
+| Absorb, 92% saved | 12; 13; 7 | 1.0%, void | 6.6 | Dropped | 10 of 14 | 11.0 |
+| The same without the changes, 80% saved | 12; 13; 6 | 5.6%, void | 15 | Dropped | 12 | 10.9 |
+| Absorb | 14; 12; 6 | 0.60%, void | 3.9 | 11 | 4 | 11.3 |
+| Absorb | 14; 11; 7 | 0.57%, void | 2.7 | 7.2 | 2 | 10.9 |
+| Full rate at `--scale 0.7`, 30 s | 16; 9; 7 | 0.19% | 2.6 | 5.6 | 6 of 38 | 12.5 |
+
+And with one network thread in the log. It was 87 to 93% busy on the leader, which led to the thread for replies:
+
+| Run | Server cores | Steal | Read p99, ms | Commit p99, ms | Slow seconds | Busy cores |
+|---|--:|--:|--:|--:|--:|--:|
+| Absorb | 14 | 2.6%, void | 7.0 | 477 | 13 of 14 | 12.0 |
+| Absorb | 12 | 0.60%, void | 3.9 | 12 | 4 | 10.9 |
+| Full rate at `--scale 0.7`, 30 s | 16 | 1.9%, void | 29 | 202 | 6 of 38 | 13.1 |
+
+### 5a7028d3
+
+In order, at full length. All saved everything, with no pushback and no failed read. **None holds.**
+
+| Run | Server cores | Steal | Read p99, ms | Commit p99, ms | Slow seconds | Busy cores | Log cores | Images a second |
+|---|--:|--:|--:|--:|---|--:|--:|--:|
+| Steady | 14 | 0.38% | 3.1 | 6.2 | 4 of 55: second 1, and three in the burst | 11.4 | 3.7 | 72,000 |
+| Full rate at `--scale 0.8` | 16 | 0.58%, void | 1.8 | 6.0 | 1 of 78, in mid-burst | 13.9 | 3.4 | 570,000 |
+| **Full rate** | 16 | 0.07% | 1.8 | 5.9 | 1 of 78, in mid-burst | 15.4 | 3.7 | 703,000 |
+| **Steady** | 12 | 0.10% | 2.5 | 4.6 | 1 of 55: the burst's first | 10.3 | 3.6 | 72,000 |
+| Absorb | 14 | 4.4%, void | 7.0 | 70 | 8 of 14 | 11.5 | 3.5 | 36,000 |
+
+- The single slow seconds have a p99 of 4 to 6 ms. The full-rate run's has a commit p99 over 10 ms, and load threads under 2 ms late, which points at the log. It is not traced further.
+- The burst's first second was slow in most runs with the 500 GB bound. Page faults are not the cause on Intel: they are under 0.01% of the log's samples. It remains open.
+- The last third of the steady run's normal phase has 84,000 images a second, against the goal of 65,000. [The model](../design/control/headroom.md#economics) predicted 85,000, and says why both goals cannot be met.
+- The steady run needs 10.3 busy Zen 3 cores, against an estimated floor of 6 on Zen 5, and the full-rate run 15.4 against 9. Eight cores were not tried again.
+
+### Three versions
+
+`month-end.toml --scale 0.65 --time-scale 0.025 --data-scale 0.00325` on 16 cores, in the order final, 0.2.0, first, three times. Scale 0.7 had given one valid run of two.
+"Final" is 5a7028d3 before the log's thread for replies. Each version ran its own `bench`, so the final one's log also had six CPUs instead of five, which shortens its tails.
+
+| | Final | 2da3bb09 | e887f43 |
+|---|---|---|---|
+| Holds | Yes, yes, yes | No, no, no | No, no, no |
+| Steal, % | 0.12, 0.10, 0.43 | 0.07, 0.17, 0.84 (void) | Under 0.1 over each whole command |
+| Saved, % | 100 | 100 | 100, 99.2, 98.8 |
+| Pushback, s | 0 | 0 | 12.6, 26.5, 28.0 |
+| Read p99, ms | 0.71, 0.72, 1.0 | 1.69, 1.86, 2.14 | 4.8, 5.2, 8.2 |
+| Commit p99, ms | 3.9, 3.7, 4.5 | 16, 17, 17 | 516, 1,212, dropped |
+| Slow seconds of 38 | 0, 0, 0 | 2, 2, 2 | 10, 14, 15 |
+| Busy cores | 10.57, 10.64, 10.80 | 12.46, 12.60, 12.84 | 15.3, 15.2, 15.3, with polling |
+| Log cores | 2.8, 2.9, 2.9 | 3.2, 3.2, 3.3 | 3.6, 3.5, 3.5 |
+| Images a second | 408,000-410,000 | 404,000-405,000 | 438,000-465,000 |
+
+**Busy CPU is 0.84 of 2da3bb09's, against the goal of 0.8.** Workers were about 60% busy, so slack was off. Where it is on, its 14% more images add about 0.04 to that ratio.

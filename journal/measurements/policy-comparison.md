@@ -261,3 +261,31 @@ pulse-sweep.toml ran in the same way, with `pages = 90_000_000` and
 | | Worst window | 1.1-3.0 | 1.2-1.5 | 8.4-15 | 1.6-67 | 1.9-47 | 103-175 |
 
 Both have 3 to 5 s of pushback at the 10 s period, where one pulse is larger than the whole bound.
+
+# The highest load from the steady state
+
+`month-end-steady.toml --time-scale 0.004` with TLS, in memory, on one Zen 3 core with one copy and one log replica. Its read rate was halved, so that this core has a copy's share of
+reads and of the log. Eight runs went side by side, with four CPUs each. A run passes if it meets every condition but the one on single slow seconds, **which is weaker than holding**.
+
+The table has the highest `--scale` that passed, in a bisection of five runs and then, on a later build, in five steps of 10%. The bisection began on a busy host, where one early failure caps the result.
+
+| Policy | 500 GB: bisection | Steps | 105 GB: bisection | Steps | Images of a run, relative to `feedback`: 500 GB; 105 GB |
+|---|--:|--:|--:|--:|---|
+| `feedback` | 0.137 and 0.079 | 0.125 | 0.116 and 0.079 | 0.151, the highest tried | 1; 1 |
+| `age:0.5` | 0.079 | 0.183, the highest tried | 0.137 | 0.151 | 0.8; 1.0 |
+| `idle` | 0.098 | 0.161, the highest tried | 0.123 | 0.133 | 5.7; 2.8 |
+| `lazy` | 0.079 | 0.151 | 0.137 | 0.151 | 0.8; 0.8 |
+| `fixed:0.3` | 0.079 | 0.120 | 0.088 | 0.132 | 5.4; 2.2 |
+| `weighted` | 0.093 | 0.110 | 0.079 | 0.121 | 2.2; 1.2 |
+| `eager` | 0.039 | | 0.039 | | 11; 4.4 |
+
+The steps put `feedback` 32% behind `age:0.5` with 500 GB, so those two ran again at 5a7028d3, four times at each scale:
+
+| Runs that pass | 0.14 | 0.155 | 0.17 |
+|---|--:|--:|--:|
+| `feedback` | 3 | 2 | 2 |
+| `age:0.5` | 4 | 1 | 2 |
+
+That is a tie. Every failure was a burst read p99 of 4.1 to 5.9 ms, so a core's varying speed decides, and **this method does not resolve the goal of 10%.**
+With 105 GB, `feedback` equals the best fixed policies. In each one's worse case it passes over 3 times the load of `eager`, 1.25 times that of `weighted`, and 1.14 times that of
+`fixed:0.3` and of `idle`. No lead over `lazy` or `age:0.5` was shown.

@@ -74,3 +74,21 @@ That is 1.8 times a limit that was estimated on the faster Zen 5. No worker is l
 
 **What stands in the way of the full rate.** In proportion it needs 16 busy Zen 3 cores. The generator's ten threads are 85% busy, and the log uses 3.7 of
 its five CPUs. With all 32 virtual CPUs busy, steal was over 0.5% in each of the ten runs at `--scale 1`. Slack takes 14% more images, or about 4% of the busy time.
+
+## The full rate at 5a7028d3
+
+One run on a quiet Zen 3 VM, with 0.07% steal. It saved everything and [missed by one slow second](full-rate-runs.md#5a7028d3).
+
+| | Normal | Burst | After |
+|---|---|---|---|
+| Time; the least that the schedule allows, s | 9; 9 | 60; 60 | 9; 9 |
+| Busy page server cores; the limit, as above | 7.9; 4.5 | 15.4; 8.8 | 8.3; 5.4 |
+| Busy share of the median worker; the last | | 96; 99% | |
+| Their median lag | | 55; 61% | |
+| Log cores | 1.9 | 3.7 | 1.9 |
+| Load threads' busy time for a read, us | 28 | 31 | 26 |
+| Read p50; p99, ms | 0.09; 0.57 | 0.31; 1.8 | 0.08; 0.43 |
+| Commit p50; p99, ms | 1.3; 3.0 | 2.0; 5.9 | 1.3; 3.2 |
+
+The last worker holds the most written page. It indexes 450,000 records a second against 320,000, and serves 13,000 reads against 16,000.
+Of the reads, 1.0% waited over 1 ms for their position and 0.15% for a core. The log leader's network thread, at 82% busy, is the one that cannot be spread over more CPUs.

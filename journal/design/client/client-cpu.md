@@ -76,3 +76,12 @@ One early pair had shown 28 against 22 samples, which was noise. The misses prob
 On a 2.1 GHz Xeon, the full-rate run's load threads are busy for 18 to 23 us a read, depending on the log rate. A [bare C client](../store/socket-cpu.md#a-saturated-intel-worker) needs 9.9 us for the sockets, and
 AES-GCM and the frame's checksum take 2.4. The generator's own code takes about 3.2, and there is one append for ten reads. The client and transport crates together have 2.0 us, and no function of theirs over 0.3.
 With tokio's timer and two wake-ups, a read path that cost nothing would save about 3 us, or 15%. So it was not rebuilt. Only datagrams as well, at 2.5 us less, would come near 0.75.
+
+## On Zen 3
+
+Saturated load threads at the rated load, at 1770c04f, in percent: the kernel 47, AES-GCM 11, tokio 8, the generator 9, the client and transport crates 7, checksums 4 and the clock 3.
+[The cipher and the checksum](../operations/transport-security.md#aes-gcm-on-zen-3) were the only parts with a faster implementation.
+
+0.2.0's report does not separate polling, so the versions ran side by side with one unpinned load thread each, which never polls: four clients, 12,500 reads a second and 17.5 MB/s.
+In eight runs each, a read with its share of appends and of the generator cost 59.0 to 63.3 us in 0.2.0, and 55.9 to 60.9 at 5a7028d3. **That is 0.96, against the goal of 0.75.**
+Sleeps and wake-ups are probably about half of those times, since a polling thread needs 31 us. A first attempt with 48 clients saturated the thread, and so measured only its rate.

@@ -43,3 +43,24 @@ there; every append was then past its 1 s, and was dropped after being encoded.
   could run on the load threads' CPUs, and now cannot.
 - **Polling.** Tokio does not say whether a turn ran a task, and the generator does not see the library's tasks. So a turn
   counts as empty if it took under three times the shortest one.
+
+## The log's CPUs
+
+Three replicas with a dozen threads shared five CPUs, while the monitor's was nearly idle. In one run on Zen 3, with 330 MB/s, 175,000 reads a second and 0.17% steal, a script
+changed the replicas' affinity every 2 s. The median second of each variant:
+
+| The log's CPUs | Commit p99, ms | Read p99, ms |
+|---|--:|--:|
+| Five, shared | 14.5 | 5.4 |
+| **Six, shared** | 8.3 | 2.8 |
+| Seven, with each thread pinned | 7.4 | 3.0 |
+| Seven, shared, with idle-priority busy loops so that no CPU halts | 23 | 7.1 |
+| Seven, divided by replica, with those loops | 15.9 | 4.8 |
+| Six, with each thread pinned, and those loops | 11.4 | 11.3 |
+
+In two more runs, at 8 and 2.9% steal, no variant kept up. The replicas now share the monitor's CPU when they have fewer than three each. That is a change to
+the benchmark and no gain of the product. The probe behind `host_stall_ms` runs on that CPU, so it can now also wait for a replica.
+
+**Wrong guess:** that wake-ups from a halted virtual CPU made the log's tail, since its CPUs have two to fifteen times the steal of the workers'. The busy loops removed much of that steal, and lengthened the tail.
+
+Clients are divided whole among threads, so with 48 clients the busiest of 11 threads has as much load as that of 10, and likewise 9 and 8.

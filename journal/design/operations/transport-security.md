@@ -56,3 +56,22 @@ checked for expiry only when it opens. If a changed credential file is invalid, 
 
 The transport checks the role of every frame before a server sees it. A request type that names no role is for nodes only. Nodes and
 admins may use a third of the reserved file descriptors.
+
+## AES-GCM on Zen 3
+
+A profile of the rated load on Zen 3 had AES-GCM at 0.84 of the load threads' 9.9 cores and 0.99 of the workers' 14, in 128-bit code. AWS-LC has vector AES only for
+AVX-512 (aws/aws-lc issue 2283), and ring only for AVX2. ring also works only in place, so it needs a copy. On the Intel VM, in ns for one record, with that copy:
+
+| Bytes | ring: seal, open | AWS-LC: seal, open |
+|--:|---|---|
+| 52 | 142, 140 | 162, 136 |
+| 8,212 | 1,151, 1,091 | 717, 753 |
+| 16,384 | 2,148, 1,963 | 1,223, 1,309 |
+
+So neither library is best everywhere, and `keys/cipher.rs` takes ring on CPUs with VAES but no AVX-512. One test compares the two on every CPU. ring's key does not
+refuse a repeated nonce, so there the sequence number alone prevents one.
+
+The same profile had 0.44 and 0.38 cores in the library's 128-bit CRC: our AVX2 code took only inputs of exactly one page, and a frame has 16 bytes more. It now takes any long input.
+
+**The two gains were not isolated.** With both, the load threads' time for a read in the absorb workload's burst was 31.8 to 35.3 us in four runs on one VM, and 37.5 in one
+run without them, which had far more steal. On two other VMs it had been 36.0 to 38.7.
