@@ -224,7 +224,7 @@ In order, at full length. All saved everything, with no pushback and no failed r
 | **Steady** | 12 | 0.10% | 2.5 | 4.6 | 1 of 55: the burst's first | 10.3 | 3.6 | 72,000 |
 | Absorb | 14 | 4.4%, void | 7.0 | 70 | 8 of 14 | 11.5 | 3.5 | 36,000 |
 
-- The single slow seconds have a p99 of 4 to 6 ms. The full-rate run's has a commit p99 over 10 ms, and load threads under 2 ms late, which points at the log. It is not traced further.
+- The single slow seconds have a p99 of 4 to 6 ms. The full-rate run's also has a commit p99 over 10 ms, and a load thread that was 6 to 10 ms late. Its cause is not traced.
 - The burst's first second was slow in most runs with the 500 GB bound. Page faults are not the cause on Intel: they are under 0.01% of the log's samples. It remains open.
 - The last third of the steady run's normal phase has 84,000 images a second, against the goal of 65,000. [The model](../design/control/headroom.md#economics) predicted 85,000, and says why both goals cannot be met.
 - The steady run needs 10.3 busy Zen 3 cores, against an estimated floor of 6 on Zen 5, and the full-rate run 15.4 against 9. Eight cores were not tried again.
