@@ -248,3 +248,33 @@ In order, at full length. All saved everything, with no pushback and no failed r
 | Images a second | 408,000-410,000 | 404,000-405,000 | 438,000-465,000 |
 
 **Busy CPU is 0.84 of 2da3bb09's, against the goal of 0.8.** Workers were about 60% busy, so slack was off. Where it is on, its 14% more images add about 0.04 to that ratio.
+
+## The release's code on an idle Xeon
+
+The full-rate run with TLS on 16 cores of a 32-core 2.1 GHz Xeon VM, with the release build of d4f19cdb, five times in a row. No run is void, and none had pushback, a failed read or a wrong answer.
+**Runs 2 and 4 are the first in which the rated load holds.** The goal of four in five is missed by five seconds in 390.
+
+| Run | Steal | Holds | Read p99, ms | Worst second, ms | Commit p99, ms | Busy cores | Images a second |
+|---|--:|---|--:|--:|--:|--:|--:|
+| 1770c04f, earlier, with 8 s of `perf record` | 0.47% | No: 6 seconds | 2.67 | 5.4 | 8.8 | 13.9 | 706,000 |
+| 1 | 0.05% | No: 2 seconds | 1.16 | 10.6 | 5.6 | 13.2 | 707,000 |
+| 2 | 0.04% | **Yes** | 0.80 | 1.5 | 4.2 | 13.5 | 707,000 |
+| 3 | 0.23% | No: 1 second | 1.05 | 7.8 | 5.7 | 13.4 | 707,000 |
+| 4 | 0.07% | **Yes** | 0.86 | 3.5 | 3.9 | 13.2 | 699,000 |
+| 5 | 0.12% | No: 2 seconds | 1.18 | 9.7 | 4.8 | 13.6 | 707,000 |
+
+| Slow second | Read p99, ms | Commit p99, ms | The monitor's longest stall, ms | The latest load thread, ms |
+|---|--:|--:|--:|--:|
+| Run 1, second 35 | 10.6 | 12.0 | 3.0 | 30.9 |
+| Run 1, second 68 | 9.4 | 32.6 | 2.6 | 0.4 |
+| Run 3, second 49 | 7.8 | 6.4 | 4.3 | 7.9 |
+| Run 5, second 29 | 9.7 | 3.7 | 11.8 | 20.2 |
+| Run 5, second 46 | 7.9 | 7.4 | 13.7 | 1.7 |
+
+Four coincide with a stall of a load thread or of the monitor, which suggests the host. The second one is a stall of the log. None is traced further, and the explanation excuses none.
+A thread that stops for 10 ms delays 1% of its own reads in that second, and every CPU of this VM is in use, so no other can take its work.
+
+The busy time is 1.5 times the [floor](where-the-time-goes.md) of 8.8 cores, which was estimated on Zen 5. Twelve and 14 cores were not tried.
+
+**One steady run on 12 cores holds**, with the same build and 0.08% steal: read p99 0.68 ms, worst second 1.07 ms, commit p99 2.4 ms, 8.56 busy cores and 72,000 images a second in the burst.
+That is more than the eight cores of the goal, and 1.4 times the floor.

@@ -35,7 +35,8 @@ The nodes had six CPUs of their own, or twelve from `--scale 0.1`, unless stated
 | 200 hot pages with 40% of the records, at 5 us each | A | All | 10 | 25 of 38 | 7,100 | 1.10 |
 
 In the third row, other processes discarded 1.1 GB/s. A block trace attributed 0.4% of its page reads of over 3 ms to our own requests, and 5% to no cause.
-**The reference run itself, which needs about 42 GB, has no result on a quiet disk.** Neither has `three-bursts.toml`.
+**The reference run itself holds on the idle Xeon**, in one run of d4f19cdb with the archive: read p99 1.25 ms, worst second 2.7 ms, commit p99 3.6 ms, 0.73 busy cores, 11,900 images a second and 0.09% steal.
+`three-bursts.toml` has no result on a quiet disk.
 
 ## The same without a disk
 

@@ -42,6 +42,9 @@ The passes include the unlogged BRIN index on PostgreSQL 18.1 and the full XFS, 
 | A large batch within `memory_limit` | **A regression,** [now fixed](../bugs/store/bug-archive-index-races-worker-for-memory.md). | `index_of_the_archive_takes_no_memory_that_a_large_batch_needs` |
 | `pg_basebackup --slot` | **Still a known issue.** | `stream_accepts_a_primary_whose_slot_is_at_the_end_of_the_backup` |
 
+On 4b2f7c06, with an earlier Python client, 169 passed too. The large batch passes, and the script in which every replica lacks one segment failed. Repeated, it fails in most runs, also on 1770c04f.
+It deletes the second file by name, and files are reused after a trim. By the replicas' message, it had deleted the newest segment of each, the only one left. They then refuse to serve, as the runbook says.
+
 ## The losses and wrong answers of 0.2.0
 
 Each test below exists, and none is an expected failure. A dagger marks one that was an expected failure in 0.2.0 under that name, or whose script fails on 0.2.0.

@@ -38,6 +38,11 @@ took 15, the wheel 3, and the three releases' binaries 16. These four now run at
 | Python's tests in 8 processes | They take 19 s. The serial time was not measured. | Chosen. |
 | Retries | They would hide races, which have [often been bugs](../../reviews/changed-tests.md#intermittent-failures). | Never. |
 
+## Beside other work
+
+One `.ci/run` on 20 CPUs at a load average of 70 to 190 took 30 minutes, and failed 2 of 1,557 tests. [Both waited for the wrong state](../../reviews/changed-tests.md).
+Five runs in a row beside busy loops, and a run on two cores, were not made: by that run's time they take about three and two hours.
+
 ## Wrong guesses
 
 - We expected `initdb` and the import to be most of a PostgreSQL test. They were 1.3 of its 9 CPU-seconds, on average.

@@ -1,8 +1,8 @@
 //! TLS 1.3 without per-connection buffers (journal/design/operations/transport-security.md).
 //!
 //! rustls runs the handshake and derives every key. Through its kernel interface, this module then
-//! frames records as RFC 8446, section 5, specifies, and AWS-LC encrypts them straight from the
-//! caller's bytes into a buffer that the thread's connections share.
+//! frames records as RFC 8446, section 5, specifies, and AWS-LC or ring encrypts them into a
+//! buffer that the thread's connections share.
 
 mod handshake;
 mod keys;
