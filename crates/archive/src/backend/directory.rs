@@ -64,7 +64,11 @@ fn create_directory(directory: &Path) -> io::Result<()> {
         }
         result => result?,
     }
-    fs::set_permissions(directory, Permissions::from_mode(DIRECTORY_MODE))
+    fs::set_permissions(directory, Permissions::from_mode(DIRECTORY_MODE)).map_err(|error| {
+        let action =
+            format!("cannot set the mode of {} to {DIRECTORY_MODE:o}", directory.display());
+        io::Error::new(error.kind(), format!("{action}: {error}"))
+    })
 }
 
 /// Like [`fs::create_dir_all`], but never creates `root`, which may have just disappeared.

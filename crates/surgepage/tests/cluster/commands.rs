@@ -224,3 +224,18 @@ fn init_replaces_a_systemd_unit_atomically() {
     assert!(fs::read_to_string(unit_path).unwrap().contains("log-server"));
     assert_eq!(fs::read_to_string(link_path).unwrap(), "old");
 }
+
+#[test]
+fn units_may_create_the_set_group_id_directories_of_an_archive() {
+    let directory = create_directory();
+    let path = directory.path().to_str().unwrap();
+    let options = ["--log-replicas=log1", "--page-servers=page1", "--archive=file:///mnt/archive"];
+    run_command(&[&["init", "--dir", path][..], &options].concat()).expect_success();
+    for name in ["log-server@", "page-server@", "postgres"] {
+        let unit = fs::read_to_string(format!("{path}/systemd/surgepage-{name}.service")).unwrap();
+        // `DynamicUser` implies the other setting.
+        for key in ["RestrictSUIDSGID=", "DynamicUser="] {
+            assert!(!unit.lines().any(|line| line.starts_with(key)), "{name} sets {key}");
+        }
+    }
+}
