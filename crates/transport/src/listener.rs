@@ -1,11 +1,12 @@
 //! A node's listening socket. It survives bad peers and a shortage of file descriptors.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_config::ClusterConfig;
+use futures_util::future::join_all;
+use surgepage_config::{ClusterConfig, NodeConfig, is_loopback_host, parse_host};
 use surgepage_protocol::{NodeId, WorkerId};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 
@@ -40,9 +41,11 @@ impl Listener {
                 .collect(),
         };
         let address = node_config.listen_address;
-        let socket = bind_socket(address).await.map_err(|error| {
+        let socket = find_listen_address(config, &node_config).await.and_then(listen_at);
+        let socket = socket.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen at {address}: {error}"))
         })?;
+        tracing::info!(socket_address = %socket.local_addr()?, "bound the node's socket");
         Self::new(config, socket, endpoints)
     }
 
@@ -110,8 +113,35 @@ impl Listener {
     }
 }
 
-async fn bind_socket(address: &str) -> io::Result<TcpListener> {
-    listen_at(lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?)
+async fn resolve_first_address(address: &str) -> io::Result<SocketAddr> {
+    lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable.into())
+}
+
+/// Debian and Ubuntu resolve a machine's own name to a loopback address, which no other machine
+/// reaches. A node with such an `address` listens on every interface instead.
+async fn find_listen_address(
+    config: &ClusterConfig,
+    node: &NodeConfig<'_>,
+) -> io::Result<SocketAddr> {
+    let (mut address, host) =
+        (resolve_first_address(node.listen_address).await?, parse_host(node.address));
+    if node.listen_address != node.address
+        || !address.ip().is_loopback()
+        || host.is_none_or(is_loopback_host)
+    {
+        return Ok(address);
+    }
+    // If other hosts' names are loopback too, they are aliases, whose nodes may have the same port.
+    let replicas =
+        config.log_replicas.iter().filter(|replica| parse_host(&replica.address) != host);
+    let peers = join_all(replicas.map(|replica| resolve_first_address(&replica.address))).await;
+    if !peers.iter().flatten().any(|peer| peer.ip().is_loopback()) {
+        address.set_ip(match address {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+    }
+    Ok(address)
 }
 
 fn listen_at(address: SocketAddr) -> io::Result<TcpListener> {
@@ -119,4 +149,37 @@ fn listen_at(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_config::LogReplicaConfig;
+    use surgepage_protocol::ReplicaId;
+
+    use super::*;
+
+    /// To the configuration, `127.1` is a name. The C library resolves it to 127.0.0.1.
+    #[tokio::test]
+    async fn own_name_that_resolves_to_loopback_listens_on_every_interface() {
+        for (address, listen_address, peer_address, expected) in [
+            ("127.1:7400", None, "192.0.2.1:7400", "0.0.0.0:7400"),
+            ("127.1:7400", None, "127.1:7401", "0.0.0.0:7400"),
+            ("127.1:7400", None, "127.2:7400", "127.0.0.1:7400"),
+            ("127.1:7400", Some("127.3:7400"), "192.0.2.1:7400", "127.0.0.3:7400"),
+            ("127.0.0.1:7400", None, "192.0.2.1:7400", "127.0.0.1:7400"),
+        ] {
+            let replicas = [(0, address, listen_address), (1, peer_address, None)];
+            let replicas = replicas.map(|(id, address, listen_address)| LogReplicaConfig {
+                id: ReplicaId(id),
+                address: address.to_owned(),
+                listen_address: listen_address.map(str::to_owned),
+                metrics_address: None,
+                data_directory: "log".into(),
+            });
+            let config = ClusterConfig { log_replicas: replicas.into(), ..Default::default() };
+            let node = config.find_node(NodeId::LogReplica(ReplicaId(0))).unwrap();
+            let result = find_listen_address(&config, &node).await.unwrap();
+            assert_eq!(result.to_string(), expected, "{address} beside {peer_address}");
+        }
+    }
 }
