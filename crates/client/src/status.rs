@@ -166,6 +166,10 @@ impl Client {
     pub async fn get_cluster_status(&self) -> ClusterStatus {
         let client = &self.with_timeout(self.timeout.min(STATUS_TIMEOUT));
         if !self.has_polled() {
+            // A slow name server must not make a node count as silent.
+            let nodes = self.shared.config.list_nodes();
+            let lookups = nodes.map(|node| self.get_connector().resolve_address(node.address));
+            let _ = timeout(self.timeout, join_all(lookups)).await;
             client.discover_replicas().await;
         }
         let (log_replicas, (shard_map, page_servers)) =

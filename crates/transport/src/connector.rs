@@ -10,12 +10,13 @@ use socket2::SockRef;
 use surgepage_config::{ClusterConfig, FixedSettings};
 use surgepage_protocol::control::node::PeerKind;
 use surgepage_protocol::{NodeId, ProtocolVersion, ServiceError};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use uuid::Uuid;
 
 use crate::credential::PeerCredential;
 use crate::preamble::{HANDSHAKE_TIMEOUT, HandshakeReply, encode_preamble};
+use crate::resolver::Resolver;
 use crate::stream::{Stream, configure_socket, create_socket};
 use crate::subscriber_tls::may_forward_log;
 use crate::tls::{RELOAD_INTERVAL, build_server_name, classify_handshake_error};
@@ -39,13 +40,20 @@ pub struct Connector {
     /// In a node, the settings that each peer must have. No answer depends on a client's.
     settings: Option<Arc<FixedSettings>>,
     tls: Option<Arc<TrustTable>>,
+    resolver: Resolver,
 }
 
 impl Connector {
     /// Creates a connector for the cluster of `config`, and loads its credential.
     pub fn new(config: &ClusterConfig) -> io::Result<Self> {
         let settings = config.is_node_process.then(|| FixedSettings::new(config).into());
-        Ok(Self { cluster_id: config.cluster_id, settings, tls: TrustTable::load(config)? })
+        let (tls, resolver) = (TrustTable::load(config)?, Resolver::default());
+        Ok(Self { cluster_id: config.cluster_id, settings, tls, resolver })
+    }
+
+    /// Looks `address` up, so that a slow name server delays no later connection to it.
+    pub async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+        self.resolver.resolve_address(address).await
     }
 
     /// Returns whether other clients accept a feed from this connector's credential.
@@ -61,6 +69,7 @@ impl Connector {
         address: &str,
         endpoint: Endpoint,
     ) -> Result<Connection, TransportError> {
+        let addresses = Box::pin(self.resolve_address(address)).await?;
         // The box keeps the TLS state out of every caller's future.
         let handshake = Box::pin(async {
             let peer_kind = match endpoint {
@@ -70,7 +79,7 @@ impl Connector {
                 }
                 Endpoint::Subscriber(_) => PeerKind::Clients,
             };
-            let stream = self.open_stream(address, endpoint).await?;
+            let stream = self.open_stream(addresses, endpoint).await?;
             let mut connection = Connection::new(stream, None, peer_kind);
             connection.sender.send(|output| encode_preamble(output, self.cluster_id, endpoint));
             let reply: HandshakeReply = parse_reply(&connection.reader.read_frame().await?)?;
@@ -104,9 +113,12 @@ impl Connector {
         Ok(())
     }
 
-    async fn open_stream(&self, address: &str, endpoint: Endpoint) -> io::Result<Stream> {
-        let connect = async { connect_socket(lookup_host(address).await?.collect()).await };
-        let mut socket = timeout(CONNECT_TIMEOUT, connect).await??;
+    async fn open_stream(
+        &self,
+        addresses: Vec<SocketAddr>,
+        endpoint: Endpoint,
+    ) -> io::Result<Stream> {
+        let mut socket = timeout(CONNECT_TIMEOUT, connect_socket(addresses)).await??;
         configure_socket(&socket)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
         let Some(tls) = &self.tls else { return Ok(Stream::without_tls(socket)) };

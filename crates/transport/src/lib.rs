@@ -23,6 +23,7 @@ mod peers;
 mod preamble;
 mod reader;
 mod receive_buffer;
+mod resolver;
 mod segment_counts;
 mod send_queue;
 mod sender;
