@@ -49,6 +49,15 @@ pub fn read_certificate(path: &Path) -> Result<Certificate, CertificateError> {
     })
 }
 
+/// Returns whether one of the file's certificates is `certificate`.
+pub fn contains_certificate(
+    path: &Path,
+    certificate: &Certificate,
+) -> Result<bool, CertificateError> {
+    let sections = pem::parse_many(read_file(path)?).map_err(describe_file_error(path))?;
+    Ok(sections.iter().any(|section| pem::encode(section) == certificate.pem))
+}
+
 pub fn read_private_key(path: &Path) -> Result<KeyPair, CertificateError> {
     parse_section(path, "PRIVATE KEY", |section| Ok(section.contents().try_into()?))
 }

@@ -26,7 +26,10 @@ use surgepage_protocol::NodeId;
 use surgepage_protocol::control::Role;
 use uuid::Uuid;
 
-use crate::files::{PRIVATE_MODE, read_certificate, read_file, read_private_key, write_file};
+use crate::files::{
+    Certificate, PRIVATE_MODE, contains_certificate, read_certificate, read_file, read_private_key,
+    write_file,
+};
 pub use error::CertificateError;
 use error::describe_file_error;
 
@@ -130,13 +133,13 @@ impl CertificateAuthority {
     /// Adds a new authority to the trusted ones, and signs with it from now on.
     pub fn add_authority(&self) -> Result {
         // Only the holder of the current key rotates it, not a node with a copy of the directory.
-        read_file(&self.get_signer_path())?;
+        self.read_signer()?;
         self.create_signer(&read_file(&self.tls.get_authority_path())?)
     }
 
     /// Trusts only the newest authority. It refuses while a credential here has an older one.
     pub fn remove_old_authorities(&self) -> Result {
-        let signer = read_certificate(&self.get_signer_path())?;
+        let signer = self.read_signer()?;
         if let Some(old) =
             self.list_credentials()?.iter().find(|old| old.authority != signer.subject)
         {
@@ -179,6 +182,21 @@ impl CertificateAuthority {
         self.tls.get_authority_path().with_extension("key")
     }
 
+    /// Returns the certificate of the authority that signs, if the nodes trust it.
+    fn read_signer(&self) -> Result<Certificate> {
+        let (signer_path, authority_path) = (self.get_signer_path(), self.tls.get_authority_path());
+        let signer = read_certificate(&signer_path)?;
+        if !contains_certificate(&authority_path, &signer)? {
+            return Err(CertificateError::Invalid(format!(
+                "{} does not trust the authority of {}, so nodes would refuse what it signs; get \
+                 credentials from the authority that it does trust",
+                authority_path.display(),
+                signer_path.display()
+            )));
+        }
+        Ok(signer)
+    }
+
     fn create_signer(&self, trusted_pem: &str) -> Result {
         let name = format!("surgepage authority {:08x}", Uuid::new_v4().as_fields().0);
         let mut parameters = build_parameters(&name, Vec::new(), AUTHORITY_VALIDITY)?;
@@ -205,11 +223,9 @@ impl CertificateAuthority {
 
     fn write_credential(&self, name: &str, role: Role, validity: Duration) -> Result {
         let signer_path = self.get_signer_path();
-        let issuer = Issuer::from_ca_cert_pem(
-            &read_certificate(&signer_path)?.pem,
-            read_private_key(&signer_path)?,
-        )
-        .map_err(describe_file_error(&signer_path))?;
+        let issuer =
+            Issuer::from_ca_cert_pem(&self.read_signer()?.pem, read_private_key(&signer_path)?)
+                .map_err(describe_file_error(&signer_path))?;
         let mut dns_names = vec![format_certificate_name(role, self.cluster_id)];
         let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if role == Role::Node {

@@ -1,5 +1,6 @@
 //! Credentials that lose their validity while in use, or speak for another node.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
@@ -162,4 +163,26 @@ fn create_completes_a_run_that_ended_before_the_authority_key() {
     cluster.run_command(&["certificates", "create"]).expect_success();
     assert!(fs::read_to_string(&key_path).unwrap().starts_with(&expected_certificate));
     assert!(tls.get_credential_path("admin").exists() && !key_path.with_extension("new").exists());
+}
+
+#[test]
+fn no_command_signs_with_an_authority_that_the_nodes_do_not_trust() {
+    let [cluster, company] = [(); 2].map(|()| {
+        TestCluster::create(Default::default(), |config| config.tls = Some(TlsConfig::default()))
+    });
+    let [tls, company_tls] = [&cluster, &company].map(|own| own.get_config().tls.as_ref().unwrap());
+    fs::copy(company_tls.get_authority_path(), tls.get_authority_path()).unwrap();
+    fs::remove_file(tls.get_credential_path("log-replica-0")).unwrap();
+    let read_files = || {
+        let paths = fs::read_dir(&tls.directory).unwrap().map(|entry| entry.unwrap().path());
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
+    let expected_files = read_files();
+    for command in
+        ["renew", "create", "issue new --role reader", "add-authority", "remove-old-authorities"]
+    {
+        let arguments = Vec::from_iter(["certificates"].into_iter().chain(command.split(' ')));
+        cluster.run_command(&arguments).expect_error(2, "does not trust the authority");
+        assert!(read_files() == expected_files, "{command} has changed a file");
+    }
 }
