@@ -1,5 +1,8 @@
 //! PostgreSQL's part of a point-in-time restore: a metadata snapshot and the WAL that follows it.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
 use surgepage_archive::ArchiveError;
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
@@ -31,7 +34,7 @@ impl RestoredDatabase {
             return Ok(None);
         }
         let source = MetadataStore::open_read_only(source).await?;
-        let chunk_directory = TempDir::new_in(std::env::temp_dir().canonicalize()?)?;
+        let chunk_directory = create_private_directory()?;
         let objects = LocalObjects { directory: chunk_directory.path().to_owned() };
         let mut follows_stock_snapshot;
         let snapshot = loop {
@@ -218,6 +221,24 @@ impl RestoredDatabase {
         if !object.is_empty() {
             store.store_initial_wal(object_start, object.into()).await?;
         }
+        Ok(())
+    }
+}
+
+/// Creates a temporary directory for the database's files, which may hold its keys.
+fn create_private_directory() -> std::io::Result<TempDir> {
+    let parent = std::env::temp_dir().canonicalize()?;
+    tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(parent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_other_account_reads_the_copied_files() -> std::io::Result<()> {
+        let directory = create_private_directory()?;
+        assert_eq!(directory.path().metadata()?.permissions().mode() & 0o777, 0o700);
         Ok(())
     }
 }
