@@ -31,6 +31,8 @@ pub enum Restriction {
     Fixed(&'static str),
     /// The agent computes the value for each node, and it overrides the configuration files.
     Computed,
+    /// A path inside the data directory. The agent replaces any other with its file name.
+    DataFile,
     /// A list of standbys that has [`CLUSTER_STANDBY_NAME`] either alone or not at all.
     StandbyNames,
 }
@@ -55,7 +57,8 @@ const fn restrict_setting(
 
 /// Every restricted setting.
 pub const RESTRICTED_SETTINGS: &[RestrictedSetting] = {
-    use Restriction::{AtLeast, Computed, Fixed, OneOf, StandbyNames};
+    use Restriction::{AtLeast, Computed, DataFile, Fixed, OneOf, StandbyNames};
+    const ACCESS: &str = "every node must apply the access rules that the cluster stores";
     const ARCHIVE: &str = "the cluster archives the log, and no node runs archive_command";
     const COMMIT: &str = "fdatasync of the WAL is what saves a commit";
     const DIRECTORY: &str = "--dir determines it";
@@ -91,6 +94,8 @@ pub const RESTRICTED_SETTINGS: &[RestrictedSetting] = {
         restrict_setting("primary_conninfo", Computed, SOURCE),
         restrict_setting("external_pid_file", Fixed("surgepage.pid"), DIRECTORY),
         restrict_setting("data_directory", Computed, DIRECTORY),
+        restrict_setting("hba_file", DataFile, ACCESS),
+        restrict_setting("ident_file", DataFile, ACCESS),
         restrict_setting("unix_socket_directories", Computed, "--dir or --set determines it"),
         restrict_setting("listen_addresses", Computed, "--listen determines it"),
         restrict_setting("port", Computed, "--port determines it"),
@@ -107,6 +112,9 @@ impl RestrictedSetting {
             Restriction::OneOf(allowed) => require_value(allowed),
             Restriction::Fixed(allowed) => require_value(&[allowed]),
             Restriction::Computed => require_value(&[current_value]),
+            Restriction::DataFile => ((value.starts_with('/') || value.contains("../"))
+                && value != current_value)
+                .then(|| "use a relative path inside the data directory".to_owned()),
             Restriction::AtLeast(minimum) => {
                 (value.parse().unwrap_or(0) < minimum).then(|| format!("use at least {minimum}"))
             }

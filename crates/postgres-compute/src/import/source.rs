@@ -26,8 +26,7 @@ impl SourceDirectory {
         for name in ["postgresql.conf", "pg_hba.conf"] {
             if !self.path.join(name).exists() {
                 refuse!(
-                    "{} has no {name}: copy the server's configuration files into it, and remove \
-                     the settings hba_file and ident_file from the copy",
+                    "{} has no {name}: copy the server's configuration files into it",
                     self.path.display()
                 );
             }

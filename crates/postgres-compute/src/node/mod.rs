@@ -370,6 +370,7 @@ impl ComputeNode {
         // The takeover has merged the previous primary's last edits.
         if options.role == Role::Primary {
             launcher.add_library_setting()?;
+            launcher.select_access_files()?;
         }
         launcher.select_tls_files()?;
         let minimums = download.list_minimum_settings(options.role)?;

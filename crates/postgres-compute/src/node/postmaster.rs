@@ -27,7 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::directory::NodeDirectory;
 use super::{NodeContext, NodeOptions, Role, tls_fallback};
-use crate::error::{ComputeError, Result, refuse};
+use crate::error::{ComputeError, Result, WithPath, refuse};
 
 pub const CONFIG_FILE_NAME: &str = "surgepage.conf";
 
@@ -76,6 +76,8 @@ pub struct Launcher {
     settings: Vec<String>,
     /// They precede `settings`. See [`tls_fallback`].
     fallback_settings: Vec<String>,
+    /// They precede `settings` too. See [`Self::select_access_files`].
+    access_file_settings: Vec<String>,
     allows_test_features: bool,
 }
 
@@ -111,9 +113,11 @@ impl Launcher {
             data_directory: directory.data_directory.clone(),
             settings: list_settings(directory, options)?,
             fallback_settings: Vec::new(),
+            access_file_settings: Vec::new(),
             allows_test_features,
         };
         launcher.add_library_setting()?;
+        launcher.select_access_files()?;
         launcher.select_tls_files()?;
         Ok(launcher)
     }
@@ -130,6 +134,7 @@ impl Launcher {
     pub fn check_configuration(mut self, directory: &Path) -> Result<()> {
         self.data_directory = directory.to_owned();
         self.add_library_setting()?;
+        self.select_access_files()?;
         self.select_tls_files()?;
         self.check_files()
     }
@@ -153,6 +158,23 @@ impl Launcher {
                     self.fallback_settings = settings;
                 }
                 result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the access rules from the data directory if the configuration names a file outside it,
+    /// as Debian's does. That file would be each machine's own.
+    pub fn select_access_files(&mut self) -> Result<()> {
+        self.access_file_settings.clear();
+        let directory = self.data_directory.canonicalize().with_path(&self.data_directory)?;
+        for setting in RESTRICTED_SETTINGS {
+            if setting.restriction == Restriction::DataFile {
+                let path = PathBuf::from(self.query_setting(setting.name)?);
+                if !path.starts_with(&directory) {
+                    let file_name = path.file_name().unwrap_or_default().display();
+                    self.access_file_settings.push(format!("{}={file_name}", setting.name));
+                }
             }
         }
         Ok(())
@@ -225,7 +247,8 @@ impl Launcher {
     fn create_command(&self, catch_up_end: Position) -> Command {
         let mut command = self.installation.create_command("postgres");
         command.current_dir(&self.data_directory).arg("-D").arg(&self.data_directory);
-        let settings = self.fallback_settings.iter().chain(&self.settings);
+        let settings = [&self.fallback_settings, &self.access_file_settings, &self.settings];
+        let settings = settings.into_iter().flatten();
         command.args(settings.flat_map(|setting| ["-c", setting])).stdin(Stdio::null());
         command
             .env("LD_PRELOAD", LIBRARY_PATH)

@@ -1,6 +1,7 @@
 //! Each setting works as on stock PostgreSQL, or the node says that it does not.
 
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::thread;
 
 use anyhow::Result;
@@ -137,5 +138,37 @@ fn read_node_is_not_ready_while_its_wal_receiver_cannot_start() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let arguments = ["--read-node", "--timeout=10s", "-cdynamic_library_path=/missing"];
     assert_error_contains(database.start_node(&arguments), "did not start within 10s");
+    Ok(())
+}
+
+#[test]
+fn node_applies_the_stored_access_rules_although_the_configuration_names_its_machines() -> Result<()>
+{
+    // As on Debian, where the package has installed other rules at that path.
+    let machine_directory = tempfile::tempdir()?;
+    std::fs::set_permissions(&machine_directory, PermissionsExt::from_mode(0o755))?;
+    let machine_path = machine_directory.path().join("strict_hba.conf");
+    std::fs::write(&machine_path, "local all all trust\n")?;
+    let hba_setting = format!("hba_file = '{}'", machine_path.display());
+    let settings = [&hba_setting, "ident_file = '/nonexistent/pg_ident.conf'"];
+    let Some(database) = import_with_settings(&settings)? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    primary.endpoint.run_sql("create user intern")?;
+    let read_node = database.start_node(&["--read-node"])?;
+    for node in [&primary, &read_node] {
+        assert_error_contains(
+            node.endpoint.run_sql("\\connect postgres intern"),
+            "rejects connection",
+        );
+        assert!(node.read_log().contains("is overridden: surgepage does not support hba_file"));
+    }
+    let result = primary.endpoint.run_sql("alter system set hba_file = '../pg_hba.conf'");
+    assert_error_contains(result, "use a relative path inside the data directory");
+    // The overridden values make no other edit invalid.
+    reload_with_line(&primary, "work_mem = 5MB")?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("show work_mem")?, "5MB");
+
+    let node = database.start_node(&[&format!("-chba_file={}", machine_path.display())])?;
+    node.endpoint.run_sql("\\connect postgres intern")?;
     Ok(())
 }
