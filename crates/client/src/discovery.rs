@@ -102,7 +102,6 @@ impl SharedState {
     fn adopt_view(&self, view: &LogView) {
         let knowledge = &self.log_service.knowledge;
         knowledge.addresses.merge_replicas(&view.moved_replicas);
-        knowledge.cluster_version.fetch_max(view.cluster_version.0, Relaxed);
         knowledge.has_read_caps.fetch_or(view.has_read_caps, Relaxed);
         if knowledge.has_reader.load(Relaxed)
             && self.router.is_newer_map(view.epoch, view.shard_map_version)

@@ -20,9 +20,9 @@ use surgepage_transport::fault::get_disk_delay;
 use crate::LogServerError;
 use crate::mark_file::MarkFile;
 
-/// The version in `identity.toml`. Releases before 0.3.0 take an entry that they cannot decode for
-/// a torn write, and ignore `cluster_version`, so they must refuse the directory.
-const DIRECTORY_VERSION: u32 = 3;
+/// The version in `identity.toml`. An earlier release cannot decode every entry of this one, and
+/// `cluster_version` rises on the statement that a replica is upgraded, so it must refuse the directory.
+const DIRECTORY_VERSION: u32 = 4;
 
 const SEGMENT_SUFFIX: &str = ".segment";
 
@@ -82,7 +82,7 @@ impl FileDisk {
         })
     }
 
-    /// Makes releases before 0.3.0 refuse the directory. Call it before the first write.
+    /// Makes earlier releases refuse the directory. Call it before the first write.
     pub fn raise_version(&self) -> Result<(), LogServerError> {
         let identity = self.directory.read_identity()?;
         if identity.format_version < DIRECTORY_VERSION {

@@ -21,7 +21,7 @@ pub(crate) enum StoredGate {
 }
 
 impl StoredGate {
-    /// Call it before the first write to `directory`, which release 0.2.0 may have to open again.
+    /// Call it before the first write to `directory`, which an earlier release may have to open again.
     pub fn read(directory: &DataDirectory, config: &ClusterConfig) -> Result<Self, LogServerError> {
         match directory.read_metadata(RECORD_FILE) {
             Ok(Some(record)) => Ok(Self::Record(record)),

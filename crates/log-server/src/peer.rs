@@ -12,7 +12,7 @@ use surgepage_protocol::control::leader_health::{GetLeaderHealth, SegmentCounts}
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::frame::Frame;
-use surgepage_protocol::{NodeId, ProtocolVersion, ReplicaId};
+use surgepage_protocol::{NodeId, ReplicaId};
 use surgepage_transport::{Connection, TransportError};
 use tokio::runtime;
 use tokio::time::{Instant, sleep, timeout};
@@ -134,11 +134,11 @@ async fn exchange_views(
         driver.replica.handle_peer_view(peer, &peer_view).then(|| driver.replica.build_log_view())
     });
     match own_view {
-        Some(view) if connection.get_protocol_version().is_at_least(ProtocolVersion::V0_3) => {
+        Some(view) => {
             call_peer(handle, peer, connection, &ShareLogView { sender: handle.get_id(), view })
                 .await
         }
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 

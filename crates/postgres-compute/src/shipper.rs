@@ -12,7 +12,6 @@ use surgepage_client::{Client, ClientError, PendingAppend, Writer};
 use surgepage_format::Position;
 use surgepage_postgres::large_record::{MAX_PART_BYTES, encode_parts};
 use surgepage_postgres::{WalCutter, WalIdentity, create_padding_tail};
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::failover::FenceCondition;
 use surgepage_protocol::control::log::DeclareLogTail;
 use surgepage_protocol::message::MAX_BATCH_BYTES;
@@ -133,11 +132,7 @@ impl WalShipper {
 
     async fn declare_padding(&self, position: Position) -> Result<()> {
         let (writer, state) = (self.writer.get_id(), create_padding_tail(self.identity, position));
-        match self.client.call_leader(&DeclareLogTail { writer, position, state }).await {
-            // A leader of 0.2.0 lacks the method, and accepts the padding without it.
-            Err(ClientError::Service(ServiceError::Invalid { .. })) => Ok(()),
-            result => Ok(result?),
-        }
+        Ok(self.client.call_leader(&DeclareLogTail { writer, position, state }).await?)
     }
 
     fn get_submitted_prefix(&self) -> WalPrefix {

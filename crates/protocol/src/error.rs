@@ -111,7 +111,6 @@ impl ServiceError {
 
     /// Creates the [`Self::Unavailable`] of a worker that has more reads than it can serve.
     pub fn overloaded(reason: impl std::fmt::Display) -> Self {
-        // Clients and servers of 0.2.0 test this prefix, and that of `unreadable_page`.
         let reason = format!("the worker is overloaded: {reason}");
         Self::Unavailable { reason, cause: UnavailableCause::Overload }
     }

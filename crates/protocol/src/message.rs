@@ -31,7 +31,6 @@ pub const MAX_PAGES_PER_REQUEST: usize = 256;
 pub const REDO_FAILURE_BODY: &[u8] = &[1];
 
 /// The encoded `expected_start` that announces a [`Condition`] and then the real `expected_start`.
-/// A leader of release 0.2.0 answers it with a position mismatch.
 pub const CONDITION_MARKER: Position = Position(u64::MAX - 1);
 
 /// Asks the log leader to save a batch atomically.

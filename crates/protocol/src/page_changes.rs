@@ -20,7 +20,7 @@ use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation};
 use crate::DecodeError;
 use crate::records::{Change, RecordsFrame, decode_entry, encode_record_entry};
 
-/// The `shard_set_digest` of these frames. A replica of release 0.2.0 sends whole batches with 0.
+/// The `shard_set_digest` of these frames.
 pub const PAGE_IDS_DIGEST: u64 = 1;
 
 /// An item is one change: a `u8` kind, the `u64` distance from the previous item's position or from 0,

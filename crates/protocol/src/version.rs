@@ -21,10 +21,12 @@ impl ProtocolVersion {
     pub const V0_2: Self = Self(2);
     /// Release 0.3.0.
     pub const V0_3: Self = Self(3);
+    /// Release 0.4.0.
+    pub const V0_4: Self = Self(4);
     /// This release.
-    pub const CURRENT: Self = Self::V0_3;
+    pub const CURRENT: Self = Self::V0_4;
     /// The oldest version of a node that this release works with.
-    pub const PREVIOUS: Self = Self::V0_2;
+    pub const PREVIOUS: Self = Self::V0_3;
 
     /// Returns whether a peer or a cluster of this version knows what `required` has introduced.
     pub fn is_at_least(self, required: Self) -> bool {
@@ -43,7 +45,7 @@ impl ProtocolVersion {
     }
 }
 
-/// Release 0.2.0 states no version in its messages and its log.
+/// A log that release 0.2.0 or an earlier one has written states no version.
 impl Default for ProtocolVersion {
     fn default() -> Self {
         Self::V0_2
@@ -56,6 +58,7 @@ impl fmt::Display for ProtocolVersion {
             Self::V0_1 => "0.1.x",
             Self::V0_2 => "0.2.0",
             Self::V0_3 => "0.3.0",
+            Self::V0_4 => "0.4.0",
             _ => "unknown",
         };
         write!(formatter, "{} (release {release})", self.0)

@@ -58,6 +58,11 @@ impl Acceptor {
             timeout(HANDSHAKE_TIMEOUT, read_preamble).await.map_err(io::Error::from)??;
         let admission = self.find_rights(&stream).and_then(|rights| {
             let preamble = self.check_preamble(&preamble).map_err(ServiceError::invalid)?;
+            // A protocol client may state any version, and sets neither of these bits.
+            if preamble.requests_reserve || preamble.peer_kind != PeerKind::Clients {
+                let peer = "the connecting node or command";
+                preamble.version.check_node(peer, ProtocolVersion::PREVIOUS)?;
+            }
             let may_use_reserve = rights.map_or(preamble.requests_reserve, |rights| {
                 matches!(rights.role, Role::Node | Role::Admin)
             });

@@ -104,7 +104,7 @@ pub(crate) fn encode_preamble(output: &mut impl BufMut, cluster_id: Uuid, endpoi
     output.put_slice(MAGIC);
     let reserve_flag = if is_reserve_requested() { RESERVE_FLAG } else { 0 };
     let flags = reserve_flag | (get_own_kind() as u16) << PEER_KIND_SHIFT;
-    // Release 0.2.0 refuses a range without version 1.
+    // With version 1 in the range, a node of any release replies, so an error can name its version.
     for field in [ProtocolVersion::V0_1.0, ProtocolVersion::CURRENT.0 | flags, kind, worker_index] {
         output.put_u16_le(field);
     }

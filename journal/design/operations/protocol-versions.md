@@ -69,3 +69,14 @@ Cargo derives a workspace crate's fingerprint from its relative path and modific
 touches each release's files; otherwise one release could count as built from another's artifacts.
 
 The first native test waited in vain for a snapshot after 2.8 MB of log. A snapshot is due only once the log is longer than the pages, whatever `min_snapshot_distance` says.
+
+## Release 0.4.0
+
+The previous release is now 0.3.0, so every running node knows version 3. Twelve checks that waited for `cluster_version` 3, or handled the reply of a 0.2.0 node, are gone.
+A log of 0.2.0 still opens with version 2, and goes straight to 4.
+
+The first plan was to refuse every connection below version 3. But the manual of 0.3.0 lets a protocol client state version 1, exactly as the clients of 0.2.0 do.
+Nodes and operator commands differ: they set one of the preamble's three highest bits. The acceptor refuses those below version 3, which also stops `log force-recover` of 0.2.0
+before it gives any advice. The two refusals that keep a PostgreSQL node of 0.2.0 from a log with newer metadata therefore stay.
+
+A replica's directory has version 4, since an upgraded replica must not return as 0.3.0 after the raise has counted it.

@@ -41,7 +41,7 @@ const REPORT_MEMORY_ASSIGNMENTS: usize = 100;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The delay after a refusal, as from a leader of release 0.2.0.
+/// The delay after a refusal that is not retryable.
 const REFUSAL_DELAY: Duration = Duration::from_secs(5);
 
 /// Returns the text that names the feed of `request`.

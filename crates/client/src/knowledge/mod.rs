@@ -4,7 +4,7 @@ mod addresses;
 mod epoch;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -26,8 +26,6 @@ pub(crate) struct LogKnowledge {
     pub has_reader: AtomicBool,
     /// Whether a replica has reported a read cap on any name.
     pub has_read_caps: AtomicBool,
-    /// The highest `cluster_version` that a replica has reported.
-    pub cluster_version: AtomicU16,
     /// The start of the last completed poll.
     pub poll_time: Mutex<Option<Instant>>,
 }
@@ -39,7 +37,6 @@ impl LogKnowledge {
             addresses: AddressTable::new(config, address_path).into(),
             has_reader: false.into(),
             has_read_caps: false.into(),
-            cluster_version: 0.into(),
             poll_time: None.into(),
         }
     }

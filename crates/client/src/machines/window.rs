@@ -17,11 +17,10 @@ use bytes::Bytes;
 use surgepage_format::Position;
 use surgepage_protocol::condition::Condition;
 use surgepage_protocol::message::{
-    Append, Appended, CONDITION_MARKER, MAX_APPENDS_IN_FLIGHT, MAX_EXEMPT_BATCH_BYTES,
-    MAX_EXEMPT_PREFIX_BYTES,
+    Append, Appended, MAX_APPENDS_IN_FLIGHT, MAX_EXEMPT_BATCH_BYTES, MAX_EXEMPT_PREFIX_BYTES,
 };
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::{DecodeError, ProtocolVersion, ServiceError, WriterId};
+use surgepage_protocol::{DecodeError, ServiceError, WriterId};
 use surgepage_transport::TransportError;
 
 use crate::ClientError;
@@ -180,13 +179,9 @@ impl<Sink: OutcomeSink> Window<Sink> {
     pub fn handle_reply(
         &mut self,
         sequence: u64,
-        mut reply: Result<Appended, ServiceError>,
+        reply: Result<Appended, ServiceError>,
     ) -> Result<(), TransportError> {
         match reply {
-            Err(ServiceError::PositionMismatch { expected_start: CONDITION_MARKER, .. }) => {
-                let (leader, version) = ("a conditional append's leader", ProtocolVersion::V0_2);
-                reply = version.check_node(leader, ProtocolVersion::V0_3).and(reply);
-            }
             Err(error @ (ServiceError::NotLeader { .. } | ServiceError::Unavailable { .. })) => {
                 return Err(error.into());
             }

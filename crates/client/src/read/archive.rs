@@ -58,8 +58,6 @@ impl Read<'_> {
                 tokio::select! {
                     result = attempts.next() => match result? {
                         Ok(bodies) => return Some(bodies),
-                        // Release 0.2.0 has no archive reader.
-                        Err(ClientError::Handshake { .. }) => {}
                         Err(error) => archive_failure.merge_error(error),
                     },
                     () = sleep(HEDGE_DELAY) => {}

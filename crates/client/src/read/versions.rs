@@ -1,10 +1,7 @@
 //! Reads whose replies say since when a page is unchanged.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytes::Bytes;
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::frame::FrameKind;
 
 use super::{Read, ReadOptions};
@@ -41,13 +38,7 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Vec<PageVersion>, ClientError> {
         let mut read = Read::new(self, position, page_ids.len(), options);
-        let knowledge = &self.shared.log_service.knowledge;
-        if !self.has_polled() {
-            self.wait_for_epoch(read.start_time, read.timeout).await?;
-        }
-        if ProtocolVersion(knowledge.cluster_version.load(Relaxed)) >= ProtocolVersion::V0_3 {
-            read.request_kind = FrameKind::GetPageVersions;
-        }
+        read.request_kind = FrameKind::GetPageVersions;
         let slots = read.run_in_one_epoch(|| read.fetch_slots(page_ids)).await?;
         let versions = slots.into_iter().map(|slot| PageVersion {
             last_change: slot.find_last_change().unwrap_or(position),

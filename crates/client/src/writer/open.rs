@@ -40,15 +40,11 @@ impl Client {
         Ok(Writer::start(self, self.request_session(true, None, Some(condition)).await?, true))
     }
 
-    /// Returns the condition that no exclusive writer opens after this call, or `None` if the log's
-    /// leader is of release 0.2.0.
-    pub async fn find_fence_condition(&self) -> Result<Option<FenceCondition>, ClientError> {
+    /// Returns the condition that no exclusive writer opens after this call.
+    pub async fn find_fence_condition(&self) -> Result<FenceCondition, ClientError> {
         let fence = self.shared.log_service.call_leader(&GetLastFence {}, self.timeout);
         // The saved position confirms the epoch, and that the log accepts appends.
-        match tokio::try_join!(self.get_saved_position(), async { Ok(fence.await) })?.1 {
-            Err(ClientError::Service(ServiceError::Invalid { .. })) => Ok(None),
-            result => Ok(Some(FenceCondition::new(result?.writer))),
-        }
+        Ok(FenceCondition::new(tokio::try_join!(self.get_saved_position(), fence)?.1.writer))
     }
 
     async fn open_session(
@@ -66,7 +62,7 @@ impl Client {
         // With a condition, a request that arrives after this call has ended fences no later writer.
         let mut condition = get_client().find_fence_condition().await?;
         loop {
-            let result = get_client().request_session(true, idle_timeout, condition).await;
+            let result = get_client().request_session(true, idle_timeout, Some(condition)).await;
             if !matches!(result, Err(ClientError::Service(ServiceError::Fenced { .. }))) {
                 return result;
             }

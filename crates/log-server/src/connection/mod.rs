@@ -70,9 +70,10 @@ async fn serve_connection(
     append_queue: Arc<AppendQueue>,
 ) -> TransportError {
     let cluster_version = subscriptions.handle.inspect_replica(Replica::get_cluster_version);
-    let node_version_check = incoming.version.check_node("the connecting node", cluster_version);
-    // Clients state version 1 too, so such a node is refused at its first message as a node.
-    if incoming.version == ProtocolVersion::V0_2
+    let required_version = cluster_version.max(ProtocolVersion::PREVIOUS);
+    let node_version_check = incoming.version.check_node("the connecting node", required_version);
+    // Clients may be older. A node of 0.1.x passes for one until its first message as a node.
+    if incoming.is_from_node()
         && let Err(error) = node_version_check
     {
         return incoming.refuse_handshake(error);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::advance_term;
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::{ProtocolVersion, ReplicaId, Term};
+use surgepage_protocol::{ReplicaId, Term};
 
 use super::message::Body;
 use super::quorum::proves_log_is_empty;
@@ -64,12 +64,6 @@ impl Consensus {
 
     pub(super) fn start_election(&mut self, is_pre_vote: bool) {
         self.start_election_for_term(is_pre_vote, advance_term(self.vote.term, 1, None))
-    }
-
-    /// Returns whether no replica runs release 0.2.0, which takes a history id for a forced recovery.
-    /// After a restart, the replica may not know that the raise of the version is committed.
-    pub(super) fn allows_history_id(&self) -> bool {
-        self.log.compute_end_state().get_cluster_version().is_at_least(ProtocolVersion::V0_3)
     }
 
     /// A pre-vote does not enter `term`.
@@ -223,7 +217,7 @@ impl Consensus {
             // records from new ones at the same positions.
             let Range { start, end } = SKIPPED_TERM_COUNTS;
             let random = self.draw_random();
-            let history_id = self.allows_history_id().then_some((random >> 32) as u32);
+            let history_id = Some((random >> 32) as u32);
             let term = advance_term(self.vote.term, start + random % (end - start) + 1, history_id);
             return self.start_election_for_term(false, term);
         }

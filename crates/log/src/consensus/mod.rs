@@ -248,8 +248,7 @@ impl Consensus {
     /// must pass the other replicas' `highest_term`, or its forced proof would be an earlier one.
     pub fn join_recovery(&mut self, highest_term: Term) {
         // A lost disk's term with a history id is greater than every term without one.
-        let history_id = self.allows_history_id().then_some(0);
-        let term = advance_term(self.vote.term.max(highest_term), TERMS_PER_EPOCH, history_id);
+        let term = advance_term(self.vote.term.max(highest_term), TERMS_PER_EPOCH, Some(0));
         self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
         // A leader on the earlier statement would declare the forced disks lost.
         self.attestation = AttestDisks::default();

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_format::native::NativeFormat;
 
-use surgepage_protocol::lineage::{Origin, find_history_id};
-use surgepage_protocol::{Epoch, ProtocolVersion, Term};
+use surgepage_protocol::lineage::Origin;
+use surgepage_protocol::{Epoch, Term};
 
 use super::*;
-use crate::annotations::Annotation;
 use crate::entry::{ControlCommand, LogPoint};
 use crate::storage::StorageWrite;
 use crate::{LinkSample, LogState, Replica, Request, RequestToken};
@@ -281,14 +280,13 @@ fn stall_during_a_long_transfer_causes_no_election() {
 }
 
 /// Starts the replicas from the same unproven disks of epoch 7.
-fn start_unproven_disks(version: ProtocolVersion, seed: u64) -> Cluster {
+fn start_unproven_disks(seed: u64) -> Cluster {
     let create_log = || {
         let mut state = LogState::new(Position(0));
         state.apply_control(ControlCommand::StartTerm(
             Position(0),
             Origin { epoch: Epoch(7), term: Term(1) },
         ));
-        state.apply_control(ControlCommand::Annotate(Annotation::ClusterVersion(version)));
         state.index = 1;
         let vote =
             VoteRecord { term: Term(1), trust: DiskTrust::Unproven, ..VoteRecord::default() };
@@ -301,7 +299,7 @@ fn start_unproven_disks(version: ProtocolVersion, seed: u64) -> Cluster {
 #[test]
 fn forced_recovery_ends_the_statement_of_log_recover() {
     for joins_recovery in [false, true] {
-        let mut cluster = start_unproven_disks(ProtocolVersion::V0_3, 0);
+        let mut cluster = start_unproven_disks(0);
         cluster.nodes[2].is_paused = true;
         let survivors = (0..).map(ReplicaId).zip(&cluster.nodes[..2]);
         let incarnations = survivors.map(|(id, node)| (id, node.replica.get_incarnation()));
@@ -318,8 +316,8 @@ fn forced_recovery_ends_the_statement_of_log_recover() {
 }
 
 /// Returns the origin of the leader that [`start_unproven_disks`] elects.
-fn continue_older_disks(version: ProtocolVersion, seed: u64) -> Origin {
-    let mut cluster = start_unproven_disks(version, seed);
+fn continue_older_disks(seed: u64) -> Origin {
+    let mut cluster = start_unproven_disks(seed);
     cluster.run_for(1500);
     let lineage = cluster.nodes[cluster.find_leader()].replica.compute_end_lineage();
     lineage.get_newest_origin().expect("the leader has begun its term")
@@ -328,13 +326,8 @@ fn continue_older_disks(version: ProtocolVersion, seed: u64) -> Origin {
 #[test]
 fn continuations_of_the_same_older_disks_never_share_a_term() {
     // With 1,024 possible terms, about 19 pairs of them would.
-    let origins = (0..200).map(|seed| continue_older_disks(ProtocolVersion::V0_3, seed));
+    let origins = (0..200).map(continue_older_disks);
     let origins = BTreeSet::from_iter(origins);
     assert_eq!(origins.len(), 200);
     assert!(origins.iter().all(|origin| origin.epoch == Epoch(7)));
-}
-
-#[test]
-fn term_has_no_history_id_during_an_upgrade() {
-    assert_eq!(find_history_id(continue_older_disks(ProtocolVersion::V0_2, 0).term), None);
 }

@@ -3,7 +3,7 @@
 use surgepage_protocol::control::discovery::{LogView, MovedReplica, ReplicaLocation};
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::lineage::{ANY_EPOCH, Origin, find_history_id};
-use surgepage_protocol::{Epoch, ProtocolVersion, ReplicaId, ServiceError};
+use surgepage_protocol::{Epoch, ReplicaId, ServiceError};
 
 use super::Replica;
 use crate::gate::{ArchiveEvent, GateRecord, HoldReason, RefusalReason, ReplicaTable, Verdict};
@@ -146,26 +146,6 @@ impl Replica {
             service.record_moves(&self.gate.record.replicas);
         }
         self.update_gate();
-    }
-
-    /// Refuses a leader's move of `moved_id` unless a majority without it stores moves. The raise of
-    /// `cluster_version` may wait for that very replica, and release 0.2.0 follows a listed move.
-    pub(super) fn check_move_support(&self, moved_id: ReplicaId) -> Result<(), ServiceError> {
-        let peer_ids = &self.consensus.peer_ids;
-        let upgraded_peers = peer_ids.iter().filter(|id| {
-            **id != moved_id
-                && self.peer_processes.find_version(**id) >= Some(ProtocolVersion::V0_3)
-        });
-        if !self.is_leader()
-            || self.get_cluster_version().is_at_least(ProtocolVersion::V0_3)
-            || upgraded_peers.count() >= peer_ids.len() / 2
-        {
-            return Ok(());
-        }
-        Err(ServiceError::invalid(format!(
-            "log replica {moved_id} cannot move until a majority without it runs release 0.3.0; \
-             restart the other replicas with that release"
-        )))
     }
 
     /// Takes a result of the comparison with the archive.

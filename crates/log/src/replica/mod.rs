@@ -181,9 +181,8 @@ impl Replica {
     /// Takes a request. Its reply appears in [`Output::replies`] with `token`.
     pub fn handle_request(&mut self, token: RequestToken, request: Request) {
         let admission = match &request {
-            Request::ReportProgress(_) => Ok(()),
+            Request::ReportProgress(_) | Request::MoveReplica(_) => Ok(()),
             Request::Append(_) => self.check_appending(),
-            Request::MoveReplica(request) => self.check_move_support(request.replica),
             _ => self.check_serving(),
         };
         if let Err(error) = admission {

@@ -19,7 +19,7 @@ use surgepage_format::{
 use surgepage_protocol::control::log::{AnnounceBatch, DeclareLogTail};
 use surgepage_protocol::message::{Append, Appended, MAX_EXEMPT_PREFIX_BYTES};
 use surgepage_protocol::planted_bug::PlantedBug;
-use surgepage_protocol::{ProtocolVersion, ServiceError, WriterId};
+use surgepage_protocol::{ServiceError, WriterId};
 
 use self::batch_cost::{CostlyPages, RedoLimiter, split_within_limit};
 use super::conflicts::{ConflictChecker, ProposedLog};
@@ -426,8 +426,6 @@ impl AppendAdmission {
         proposer: &mut Proposer,
     ) -> Result<(), ServiceError> {
         let Some(condition) = &append.condition else { return Ok(()) };
-        let cluster_version = proposer.state.get_cluster_version();
-        cluster_version.check_node("a conditional append's cluster", ProtocolVersion::V0_3)?;
         let (now, was_refused) = (consensus.get_time(), proposer.state.was_refused(append));
         let log = ProposedLog { sealed: &consensus.log, proposer };
         let is_final = was_refused && !PlantedBug::ForgetConflicts.is_active();

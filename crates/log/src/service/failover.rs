@@ -2,10 +2,10 @@
 //!
 //! [`Election`]: super::election::Election
 
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::failover::{
     MAX_HOT_PAGES_BYTES, NodeReply, NodeReport, SetHotPages,
 };
-use surgepage_protocol::{ProtocolVersion, ServiceError};
 
 use super::LeaderService;
 use crate::annotations::Annotation;
@@ -57,11 +57,6 @@ impl LeaderService {
         report: NodeReport,
         consensus: &Consensus,
     ) -> Result<NodeReply, ServiceError> {
-        if report.state.candidacy.is_some() {
-            // A leader of release 0.2.0 would ignore the condition of a nominee's fence.
-            let version = self.proposer.state.get_cluster_version();
-            version.check_node("a node of the cluster", ProtocolVersion::V0_3)?;
-        }
         let (id, saved) = (report.id, consensus.log.get_commit().position);
         Ok(NodeReply {
             fence: consensus.log.get_state().get_last_fence(),

@@ -10,7 +10,7 @@ use surgepage_format::Position;
 use surgepage_protocol::control::log::{ConfirmAppend, LOST_RECORDS_PROBLEM, LOST_TAIL_PROBLEM};
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;
-use surgepage_protocol::{ProtocolVersion, ReplicaId, ServiceError, Term};
+use surgepage_protocol::{ReplicaId, ServiceError, Term};
 
 use super::LeaderService;
 use crate::LogState;
@@ -71,7 +71,6 @@ impl LeaderService {
     fn record_loss(&mut self, evidence: String) {
         let annotations = self.proposer.state.get_annotations();
         if annotations.loss_evidence.is_none()
-            && self.proposer.state.get_cluster_version().is_at_least(ProtocolVersion::V0_3)
             && annotations.unproven_term > get_epoch_start_term(&self.proposer.state)
         {
             let annotation = Annotation::LossEvidence(evidence);

@@ -1,7 +1,7 @@
 //! Replicates the exclusive writer's metadata record.
 
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::metadata::SetMetadata;
-use surgepage_protocol::{ProtocolVersion, ServiceError};
 
 use super::LeaderService;
 use crate::annotations::Annotation;
@@ -15,7 +15,6 @@ impl LeaderService {
         consensus: &Consensus,
     ) -> Result<(), ServiceError> {
         let (state, writer) = (&self.proposer.state, request.writer);
-        state.get_cluster_version().check_node("a node of the cluster", ProtocolVersion::V0_3)?;
         request.validate()?;
         if state.find_open_exclusive_writer() != Some(writer) {
             let reason = format!("session {writer} is not the open exclusive session");

@@ -94,7 +94,7 @@ impl Promoter {
             tokio::select! {
                 socket = super::listener::accept_connection(&listener) => self.serve_request(socket).await?,
                 Some((condition, sender)) = nominations.recv() => {
-                    let _ = sender.send(self.promote_node(Some(condition)).await);
+                    let _ = sender.send(self.promote_node(condition).await);
                 }
             }
             let member = &self.context.member;
@@ -134,7 +134,7 @@ impl Promoter {
         }
     }
 
-    async fn promote_node(&mut self, mut condition: Option<FenceCondition>) -> Result<Position> {
+    async fn promote_node(&mut self, mut condition: FenceCondition) -> Result<Position> {
         match self.role {
             Role::ReadNode => {}
             Role::Primary => refuse!("the node is already the primary"),
@@ -144,16 +144,14 @@ impl Promoter {
         let owner = self.context.directory_owner.clone();
         run_blocking(move || Ok(owner.transfer_ownership()?)).await?;
         let prepare = async {
-            if let Some(condition) = &mut condition {
-                self.settings_check.restrict_fence(&self.context.client, condition).await?;
-            }
+            self.settings_check.restrict_fence(&self.context.client, &mut condition).await?;
             prepare_promotion(&self.context, self.capacity_settings).await
         };
         let _promotion = match prepare.await {
             Ok(promotion) => promotion,
             Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
         };
-        self.context.member.update_run(|run| run.fence_condition = condition);
+        self.context.member.update_run(|run| run.fence_condition = Some(condition));
         let log_end = retry_takeover(&self.context).await?;
         if let Err(error) = self.end_recovery(log_end).await {
             durable_files::abandon_takeover(&self.context).await;

@@ -197,10 +197,6 @@ impl Publisher {
             return Err(ArchiveError::Invalid(reason.to_owned()).into());
         }
         let name = context.store.publish_snapshot(snapshot.clone(), consistent).await?;
-        if snapshot.shutdown.is_some() && !context.store.is_log_record_supported().await? {
-            // A primary that has registered by now may have started without the unlogged tables.
-            durable_files::check_registration(context).await?;
-        }
         let description = context.store.describe_snapshot(name, &snapshot, consistent).await?;
         state_log::commit_snapshot(context, description).await?;
         context.metadata_backup.save_snapshot(&snapshot, consistent).await

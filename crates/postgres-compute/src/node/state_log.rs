@@ -1,8 +1,7 @@
 //! Commits a primary's durable state and the names of its snapshots to the log, and uploads the state
 //! to the archive afterwards.
 //!
-//! A state goes to the archive first if it is too large for the log, or while log replicas or page
-//! servers of release 0.2.0 run.
+//! A state goes to the archive first if it is too large for the log.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -142,11 +141,9 @@ pub async fn commit_snapshot(context: &NodeContext, snapshot: MetadataSnapshot) 
             session.snapshots.truncate(MAX_METADATA_SNAPSHOTS);
             session.has_committed_snapshots = false;
         }
-        if context.store.is_log_record_supported().await? {
-            session.commit_state(context, get_saved_state(context)?).await?;
-            drop(session);
-            context.store.wait_for_replica_copies(&snapshot.name).await;
-        }
+        session.commit_state(context, get_saved_state(context)?).await?;
+        drop(session);
+        context.store.wait_for_replica_copies(&snapshot.name).await;
         Ok(())
     };
     loop {
@@ -180,14 +177,13 @@ pub fn list_unarchived_chunks(context: &NodeContext) -> Result<Vec<ChunkId>> {
 
 impl Session {
     async fn commit_state(&mut self, context: &NodeContext, mut logged: LoggedState) -> Result<()> {
-        let (is_supported, log_start) =
-            (context.store.is_log_record_supported().await?, self.compute_log_start(context));
-        let mut encoded = logged.encode(log_start)?.filter(|_| is_supported);
+        let log_start = self.compute_log_start(context);
+        let mut encoded = logged.encode(log_start)?;
         if encoded.is_none() {
             upload_state(context, &logged).await?;
             logged.unarchived_entries.clear();
             let reference = LoggedState { state: None, ..logged.clone() };
-            encoded = reference.encode(log_start)?.filter(|_| is_supported);
+            encoded = reference.encode(log_start)?;
         }
         if let Some(state) = encoded {
             self.request_count += 1;

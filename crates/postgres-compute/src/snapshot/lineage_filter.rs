@@ -12,7 +12,7 @@ use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::{Epoch, Term};
-use tokio::sync::{Mutex, OnceCell, watch};
+use tokio::sync::{Mutex, watch};
 
 use super::MetadataStore;
 use super::objects::{COPY_SUFFIX, parse_name_fields};
@@ -28,8 +28,6 @@ pub(super) struct FollowedLog {
     pub initial_lineage: Lineage,
     /// A saved position, and a lineage that covers it.
     latest: Mutex<(Position, Lineage)>,
-    /// Whether the cluster's version has the metadata record, once that can no longer change.
-    pub supports_record: OnceCell<bool>,
     /// Until then, objects are read from the replicas first.
     pub archive_bypass_end: watch::Sender<Instant>,
 }
@@ -47,7 +45,6 @@ impl MetadataStore {
             client,
             initial_lineage: lineage,
             latest,
-            supports_record: OnceCell::new(),
             archive_bypass_end: watch::Sender::new(Instant::now()),
         }));
         Ok(self)
@@ -329,7 +326,6 @@ mod tests {
             client,
             initial_lineage,
             latest,
-            supports_record: false.into(),
             archive_bypass_end: watch::Sender::new(Instant::now()),
         }));
         Ok(fixture.assert_positions(&[10, 100]).await?)

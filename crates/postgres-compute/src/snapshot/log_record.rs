@@ -9,12 +9,11 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use surgepage_client::{ClientError, ServiceError};
 use surgepage_format::Position;
-use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::WriterId;
 use surgepage_protocol::control::metadata::{
     GetMetadata, HexBytes, MAX_METADATA_OBJECTS, MAX_METADATA_VALUE_BYTES, MetadataSnapshot,
     MetadataState, SetMetadata,
 };
-use surgepage_protocol::{ProtocolVersion, WriterId};
 use uuid::Uuid;
 
 use super::file_set::list_chunks;
@@ -84,23 +83,9 @@ impl LogRecord {
 }
 
 impl MetadataStore {
-    /// Returns whether every replica knows the record.
-    pub async fn is_log_record_supported(&self) -> Result<bool> {
-        let Some(log) = &self.log else { return Ok(false) };
-        if !log.supports_record.initialized() {
-            let version = log.client.call_leader(&GetReplicaStatus {}).await?.cluster_version;
-            if version.is_at_least(ProtocolVersion::V0_3) {
-                let _ = log.supports_record.set(true);
-            }
-        }
-        Ok(log.supports_record.get() == Some(&true))
-    }
-
     /// Returns the record, unless there is none or the credential is that of a reader.
     pub async fn read_log_record(&self) -> Result<Option<LogRecord>> {
-        let (Some(log), true) = (&self.log, self.is_log_record_supported().await?) else {
-            return Ok(None);
-        };
+        let Some(log) = &self.log else { return Ok(None) };
         let mut record = match log.client.call_leader(&GetMetadata {}).await {
             Ok(Some(record)) if !record.state.value.is_empty() => record,
             Ok(_) | Err(ClientError::Service(ServiceError::PermissionDenied { .. })) => {

@@ -27,7 +27,7 @@ pub struct LogView {
     pub epoch: Epoch,
     /// The history id of the last entry's term, or 0 if it has none.
     pub history_id: u32,
-    /// The epoch with which that log began on empty disks. Release 0.2.0 states none.
+    /// The epoch with which that log began on empty disks.
     pub first_epoch: Epoch,
     /// Whether the replica has proof that its disk is current.
     pub is_proven: bool,

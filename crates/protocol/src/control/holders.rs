@@ -25,7 +25,7 @@ pub struct Holder {
     /// After this long without an append or a [`RenewWriter`], a shared writer that opens closes
     /// the exclusive session. `None` keeps shared writers out indefinitely.
     pub idle_timeout_micros: Option<u64>,
-    /// What must hold when the session opens. A leader of release 0.2.0 ignores it.
+    /// What must hold when the session opens.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fence_condition: Option<FenceCondition>,
 }

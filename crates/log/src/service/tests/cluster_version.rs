@@ -33,7 +33,7 @@ fn raise_waits_for_a_silent_or_outdated_page_server() {
     }));
     let second = Duration::from_secs(1);
     run_timers(&mut replica, Duration::ZERO..second);
-    assert_eq!(report_version(&mut replica, ProtocolVersion::V0_2), ProtocolVersion::V0_2);
+    assert_eq!(report_version(&mut replica, ProtocolVersion::PREVIOUS), ProtocolVersion::V0_2);
     run_timers(&mut replica, second..2 * second);
     assert!(find_upgrade_warning(&replica).unwrap().ends_with(": page-server:0"));
 

@@ -84,8 +84,7 @@ async fn commit_move(
         tables.chain(client.list_moved_replicas()).filter(|entry| entry.id == replica),
     );
     let newest_entry = entries.iter().max_by_key(|entry| entry.version);
-    let newest_entry = newest_entry
-        .with_context(|| format!("no log replica of release 0.3.0 answers; {advice}"))?;
+    let newest_entry = newest_entry.with_context(|| format!("no log replica answers; {advice}"))?;
     if newest_entry.version > 0 && newest_entry.address == address {
         return Ok(newest_entry.clone());
     }

@@ -45,7 +45,7 @@ pub async fn plan_recovered_table(
     let (config, mut locations) = (client.get_config(), BTreeMap::new());
     for replica in &config.log_replicas {
         let location = client.call_replica(replica.id, &GetReplicaLocation {}).await;
-        let context = format!("log replica {} must be running with release 0.3.0", replica.id);
+        let context = format!("log replica {} must be running", replica.id);
         locations.insert(replica.id, location.context(context)?);
     }
     // The surviving log may lack moves that the page servers have followed.

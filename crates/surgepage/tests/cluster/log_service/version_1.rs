@@ -54,7 +54,7 @@ async fn trimmed_log_of_the_first_release_opens_whole() {
     append_batch(&cluster.client.open_writer().await.unwrap(), encode_record(7)).await;
     cluster.kill_all();
     let identity = fs::read_to_string(cluster.get_data_directory(REPLICA).join("identity.toml"));
-    assert!(identity.unwrap().contains("format_version = 3"), "release 0.2.0 would open it");
+    assert!(identity.unwrap().contains("format_version = 4"), "release 0.3.0 would open it");
     cluster.start_all_replicas().await;
     let mut subscription = cluster.client.subscribe(Position(66));
     for number in 3..=7 {

@@ -1,4 +1,4 @@
-//! Upgrades of a PostgreSQL cluster whose log the previous release has recovered by force.
+//! Upgrades of a PostgreSQL cluster whose log release 0.2.0 has recovered by force.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,10 +6,9 @@ use std::path::PathBuf;
 
 use surgepage_local_cluster::NodeId;
 use surgepage_protocol::ReplicaId;
-use surgepage_protocol::control::log::GetReplicaStatus;
 
+use super::UpgradedCluster;
 use super::postgres::UpgradedDatabase;
-use super::{PREVIOUS_RELEASE, UpgradedCluster};
 use crate::harness::{BINARY, wait_until};
 
 const SURVIVOR: ReplicaId = ReplicaId(0);
@@ -23,10 +22,21 @@ fn read_objects(cluster: &UpgradedCluster, directory: &str) -> BTreeMap<PathBuf,
     paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
 }
 
+/// Returns `field` of each log replica that answers the old binary's `status`.
+fn query_replicas(cluster: &UpgradedCluster, field: &str) -> Vec<Option<u64>> {
+    let output = cluster.create_command(&cluster.old_binary, &["status", "--json"]).output();
+    let status: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+    let replicas = status["log_replicas"].as_array().unwrap();
+    replicas.iter().map(|replica| replica["status"][field].as_u64()).collect()
+}
+
 #[tokio::test]
 async fn late_snapshot_of_lost_wal_is_skipped_after_the_upgrade() {
-    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
-    let (cluster, client) = (&database.cluster, database.cluster.connect());
+    let Some(database) = UpgradedDatabase::create("0.2.0") else { return };
+    let cluster = &database.cluster;
+    let get_saved_position =
+        || query_replicas(cluster, "saved").into_iter().max().flatten().unwrap();
+    let query_survivor = |field| query_replicas(cluster, field)[SURVIVOR.0 as usize];
     // No WAL is archived before the loss.
     cluster.old.kill_all();
     let config_path = cluster.old.get_config_path();
@@ -36,18 +46,16 @@ async fn late_snapshot_of_lost_wal_is_skipped_after_the_upgrade() {
 
     let primary = database.start_node(&cluster.old_binary, &[]);
     primary.endpoint.run_sql("create table t as select 'kept' as kind").unwrap();
-    let kept_end = client.get_saved_position().await.unwrap();
-    let find_survivor_status =
-        async || client.call_replica(SURVIVOR, &GetReplicaStatus {}).await.ok();
+    let kept_end = get_saved_position();
     wait_until("the survivor has the table", async || {
-        find_survivor_status().await.filter(|status| status.saved >= kept_end)
+        query_survivor("saved").filter(|saved| *saved >= kept_end)
     })
     .await;
     cluster.old.kill(NodeId::LogReplica(SURVIVOR));
     let insert =
         |kind, count| format!("insert into t select '{kind}' from generate_series(1, {count})");
     primary.endpoint.run_sql(&insert("lost", 5000)).unwrap();
-    let lost_position = format!("{:016x}", client.get_saved_position().await.unwrap().0);
+    let lost_position = format!("{:016x}", get_saved_position());
     primary.endpoint.run_sql("checkpoint").unwrap();
     // A snapshot's name starts with its position.
     let list_late_snapshots = || {
@@ -70,7 +78,7 @@ async fn late_snapshot_of_lost_wal_is_skipped_after_the_upgrade() {
     fs::write(&config_path, config_text).unwrap();
     cluster.old.start_all().unwrap();
     wait_until("the forced recovery succeeds", async || {
-        let log_end = find_survivor_status().await?.log_end.to_string();
+        let log_end = query_survivor("log_end")?.to_string();
         let arguments = ["log", "force-recover", "--accept-loss-after", &log_end];
         let output = cluster.create_command(&cluster.old_binary, &arguments).output().unwrap();
         output.status.success().then_some(())

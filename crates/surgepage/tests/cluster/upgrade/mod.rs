@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 use crate::harness::{BINARY, TIMEOUT, create_directory, wait_until};
 
 /// The release from which a running cluster upgrades.
-const PREVIOUS_RELEASE: &str = "0.2.0";
+const PREVIOUS_RELEASE: &str = "0.3.0";
 
 fn build_release(release: &str) -> PathBuf {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.ci/build-release");

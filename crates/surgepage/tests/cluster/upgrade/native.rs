@@ -1,7 +1,6 @@
 //! Upgrades of a cluster with native records and an archive.
 
 use std::fs;
-use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
@@ -171,18 +170,17 @@ async fn stored_data_of_0_2_0_opens() {
     check_stored_data("0.2.0").await
 }
 
+#[tokio::test]
+async fn stored_data_of_0_3_0_opens() {
+    check_stored_data("0.3.0").await
+}
+
 /// Runs the old binary's `bench`, which checks its own answers, and fails on any failed read.
 async fn run_old_bench(cluster: &UpgradedCluster) {
-    let [workload_path, config_path, output_directory] =
-        ["workload.toml", "bench.toml", "report"].map(|name| cluster.directory.path().join(name));
+    let [workload_path, output_directory] =
+        ["workload.toml", "report"].map(|name| cluster.directory.path().join(name));
     fs::write(&workload_path, WORKLOAD).unwrap();
-    // After the raise it cannot list new segments, and would wait for them in the archive.
-    let config_text = fs::read_to_string(cluster.current.get_config_path()).unwrap();
-    let (keys, tables) = config_text.split_once("[archive]").unwrap();
-    let node_tables = &tables[tables.find("[[").unwrap()..];
-    fs::write(&config_path, format!("{keys}no_archive = true\n{node_tables}")).unwrap();
-    let mut command = Command::new(&cluster.old_binary);
-    command.args(["bench", "--json", "--cluster"]).arg(config_path);
+    let mut command = cluster.create_command(&cluster.old_binary, &["bench", "--json"]);
     command.arg(workload_path).arg("--output").arg(output_directory);
     let output = tokio::task::spawn_blocking(move || run_command(&mut command)).await.unwrap();
     let report: Value = serde_json::from_str(&output.unwrap()).unwrap();

@@ -139,6 +139,11 @@ async fn stored_database_of_0_2_0_opens() {
     check_stored_database("0.2.0").await
 }
 
+#[tokio::test]
+async fn stored_database_of_0_3_0_opens() {
+    check_stored_database("0.3.0").await
+}
+
 /// Commits transfers on a primary, and requires each of them on a read node.
 struct LedgerLoad {
     transfer_count: Arc<AtomicU64>,
@@ -224,8 +229,8 @@ async fn primary_and_read_node_stay_online_during_an_upgrade() {
 }
 
 #[tokio::test]
-async fn primary_of_the_previous_release_cannot_replace_an_upgraded_one() {
-    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
+async fn primary_of_0_2_0_cannot_replace_an_upgraded_one() {
+    let Some(database) = UpgradedDatabase::create("0.2.0") else { return };
     let cluster = &database.cluster;
     stop_node(&mut database.start_node(&cluster.old_binary, &[]));
     cluster.old.stop_all().await.unwrap();
@@ -256,9 +261,9 @@ fn has_images_after_wal_removal(primary: &Endpoint) -> bool {
 
 /// Such a node would pass that WAL on to a stock standby.
 #[tokio::test]
-async fn read_node_of_the_previous_release_gets_no_wal_without_images() {
+async fn read_node_of_0_2_0_gets_no_wal_without_images() {
     const REFUSAL: &str = "can lack full-page images; upgrade it";
-    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
+    let Some(database) = UpgradedDatabase::create("0.2.0") else { return };
     let (cluster, old_binary) = (&database.cluster, &database.cluster.old_binary);
     stop_node(&mut database.start_node(old_binary, &[]));
     cluster.old.stop_all().await.unwrap();
@@ -291,21 +296,4 @@ async fn read_node_of_the_previous_release_gets_no_wal_without_images() {
     assert!(result.is_err_and(|error| error.to_string().contains(REFUSAL)));
     read_node.restart(database.create_start_command(BINARY, &["--read-node"])).unwrap();
     read_node.endpoint.wait_for_replay(&primary.endpoint).unwrap();
-}
-
-/// Log replicas of the previous release would serve any read node.
-#[tokio::test]
-async fn primary_writes_images_until_the_cluster_is_upgraded() {
-    let Some(database) = UpgradedDatabase::create(PREVIOUS_RELEASE) else { return };
-    let (cluster, primary) = (&database.cluster, database.start_node(BINARY, &[]));
-    for _ in 0..5 {
-        assert!(has_images_after_wal_removal(&primary.endpoint));
-    }
-    for node in cluster.current.list_nodes() {
-        cluster.upgrade_node(node).await;
-    }
-    wait_until("images are off", async || {
-        (!has_images_after_wal_removal(&primary.endpoint)).then_some(())
-    })
-    .await;
 }
