@@ -19,12 +19,13 @@ pub struct BoundClient {
     pub runtime: Arc<Runtime>,
 }
 
-/// Two siblings with one cache. Dropping them ends their transactions' sessions.
+/// Two siblings with one cache. Dropping them ends their transactions' session.
 pub struct BlockingClient {
     /// The calling threads drive this runtime, which saves two wake-ups in each call. It suits reads
-    /// and transactions.
+    /// and the attempts of transactions.
     pub inline: BoundClient,
-    /// This runtime has a thread, so writers and subscriptions also advance between calls.
+    /// This runtime has a thread, so writers, subscriptions and the commits of both siblings also
+    /// advance between calls.
     pub threaded: BoundClient,
 }
 
@@ -40,9 +41,11 @@ impl BlockingClient {
         runtime.spawn(async move { poller.discover_replicas().await });
         let client = {
             let _runtime_guard = runtime.enter();
-            client.with_cache_size(cache_size)
+            client.with_cache_size(cache_size).with_commit_runtime(runtime.handle().clone())
         };
-        let inline = BoundClient { client: client.create_sibling(), runtime: inline_runtime };
+        let transactions = client.transactions.clone();
+        let sibling = Client { transactions, ..client.create_sibling() };
+        let inline = BoundClient { client: sibling, runtime: inline_runtime };
         Ok(Self { inline, threaded: BoundClient { client, runtime } })
     }
 }
@@ -57,12 +60,10 @@ impl BoundClient {
 
 impl Drop for BlockingClient {
     fn drop(&mut self) {
-        for BoundClient { client, runtime } in [&self.inline, &self.threaded] {
-            let close = async {
-                tokio::time::timeout(SETUP_TIMEOUT, client.close_transaction_writer()).await
-            };
-            // A session that stays open expires.
-            let _ = runtime.block_on(close);
-        }
+        let BoundClient { client, runtime } = &self.threaded;
+        let close =
+            async { tokio::time::timeout(SETUP_TIMEOUT, client.close_transaction_writer()).await };
+        // A session that stays open expires.
+        let _ = runtime.block_on(close);
     }
 }

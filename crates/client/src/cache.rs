@@ -208,7 +208,7 @@ impl CacheHandle {
         options: ReadOptions,
     ) -> Result<Vec<PageVersion>, ClientError> {
         let (start_time, epoch) = (Instant::now(), &client.shared.log_service.knowledge.epoch);
-        let call_timeout = options.timeout.unwrap_or(client.timeout).min(Client::MAX_TIMEOUT);
+        let call_timeout = client.get_read_timeout(options);
         let call_epoch = epoch.get_accepted_epoch();
         loop {
             client.wait_for_epoch(start_time, call_timeout).await?;

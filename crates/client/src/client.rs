@@ -194,6 +194,19 @@ impl Client {
         &self.shared.config
     }
 
+    /// Fails unless the cluster's `record_format` is native. Another format could take the bytes of a
+    /// native record for records of its own.
+    pub fn check_native_format(&self) -> Result<(), ClientError> {
+        match &*self.shared.config.record_format {
+            "native" => Ok(()),
+            name => Err(ServiceError::invalid(format!(
+                "the batch has native operations, but record_format is {name:?}; add encoded \
+                 records with add_records"
+            ))
+            .into()),
+        }
+    }
+
     /// Fetches the shard map, and connects to every log replica and, if there are at most 256, to
     /// every worker, so that no later read waits for a handshake. It waits 1 s for a silent node.
     ///
@@ -201,7 +214,7 @@ impl Client {
     pub async fn open_connections(&self) -> Result<(), ClientError> {
         const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
         let start_time = Instant::now();
-        let routes = self.wait_for_routes(self.timeout).await?;
+        let routes = self.wait_for_routes(start_time, self.timeout).await?;
         self.wait_for_epoch(start_time, self.timeout).await?;
         let mut channels: Vec<&Arc<Channel>> = self.shared.log_service.replicas.iter().collect();
         channels.extend(routes.list_preconnected_workers().map(|worker| &worker.channel));
@@ -215,7 +228,7 @@ impl Client {
     pub async fn connect_to_workers(&self) -> Result<usize, ClientError> {
         const CONCURRENT_HANDSHAKES: usize = 64;
         self.open_connections().await?;
-        let routes = self.wait_for_routes(self.timeout).await?;
+        let routes = self.wait_for_routes(Instant::now(), self.timeout).await?;
         let workers: Vec<WorkerId> = routes.workers.keys().copied().collect();
         Ok(futures_util::stream::iter(workers)
             .map(|worker| self.call_worker(worker, &GetServerStatus {}))
@@ -324,14 +337,17 @@ impl Client {
     /// Returns the cached routes. Only a client's first reads have to wait for them.
     pub(crate) async fn wait_for_routes(
         &self,
+        start_time: Instant,
         timeout: Duration,
     ) -> Result<Arc<Routes>, ClientError> {
         let router = &self.shared.router;
         match router.get_cached_routes() {
             Some(routes) => Ok(routes),
             None => {
-                let load_routes = || retry_until_timeout(timeout, || router.load_routes());
-                Box::pin(self.call_with_discovery(load_routes)).await
+                let client = self.with_timeout(timeout).with_remaining_timeout(start_time);
+                let load_routes = || retry_until_timeout(client.timeout, || router.load_routes());
+                let result = Box::pin(client.call_with_discovery(load_routes)).await;
+                result.map_err(|error| error.with_timeout(timeout))
             }
         }
     }

@@ -92,7 +92,11 @@ impl SharedState {
             }
         }
         if let Some(epoch) = find_majority_epoch(&votes) {
+            let previous_history_id = knowledge.epoch.get_history_id();
             knowledge.epoch.confirm_epoch(epoch, start_time);
+            if epoch.1 != previous_history_id {
+                knowledge.history_changes.send_replace(());
+            }
         }
         let mut poll_time = knowledge.poll_time.lock().expect("no holder panics");
         *poll_time = Some(start_time).max(*poll_time);
@@ -189,12 +193,15 @@ impl Client {
     ) -> Result<T, ClientError> {
         let epoch = &self.shared.log_service.knowledge.epoch;
         self.start_polling();
-        let call_epoch = epoch.get_accepted_epoch();
+        let (call_epoch, deadline) = (epoch.get_accepted_epoch(), Instant::now() + self.timeout);
         epoch.check_call_epoch(call_epoch)?;
         let result = match call().await {
             Err(error @ ClientError::Handshake { .. }) => {
-                self.discover_replicas().await;
-                if self.list_moved_replicas().is_empty() { Err(error) } else { call().await }
+                let repeat_call = async {
+                    self.discover_replicas().await;
+                    if self.list_moved_replicas().is_empty() { None } else { Some(call().await) }
+                };
+                timeout_at(deadline, repeat_call).await.ok().flatten().unwrap_or(Err(error))
             }
             result => result,
         };
@@ -270,9 +277,12 @@ impl Client {
     /// positions. The client's cache is emptied. Writers and leases of the old epoch stay ended, and
     /// its calls in flight fail.
     pub async fn accept_epoch(&self) -> Result<(), ClientError> {
-        let log_service = &self.shared.log_service;
-        self.discover_replicas().await;
-        let saved = log_service.call_leader(&GetSavedPosition {}, self.timeout).await?;
+        let (log_service, start_time) = (&self.shared.log_service, Instant::now());
+        // A silent node must leave time for the leader's reply.
+        self.with_timeout(self.timeout / 2).discover_replicas().await;
+        let remaining_time = self.timeout.saturating_sub(start_time.elapsed());
+        let saved = log_service.call_leader(&GetSavedPosition {}, remaining_time).await;
+        let saved = saved.map_err(|error| error.with_timeout(self.timeout))?;
         log_service.knowledge.epoch.accept_epoch(saved.epoch, Instant::now());
         self.cache.iter().for_each(|cache| cache.clear_pages());
         Ok(())
@@ -288,8 +298,9 @@ impl Client {
     /// and none from another process that may have entered a later one. Their reads then depend on no
     /// log replica. Once the epoch is known to have ended, they fail with [`ClientError::EpochEnded`].
     pub async fn pin_epoch(&self) -> Result<(), ClientError> {
-        self.wait_for_routes(self.timeout).await?;
-        self.confirm_epoch(Instant::now(), self.timeout).await?;
+        let start_time = Instant::now();
+        self.wait_for_routes(start_time, self.timeout).await?;
+        self.confirm_epoch(start_time, self.timeout).await?;
         self.shared.log_service.knowledge.epoch.pin_epoch();
         Ok(())
     }

@@ -118,6 +118,14 @@ impl ClientError {
         }
     }
 
+    /// Makes a step's timeout name the `timeout` of its whole call.
+    pub(crate) fn with_timeout(self, timeout: Duration) -> Self {
+        match self {
+            Self::Timeout { .. } => Self::Timeout { timeout },
+            error => error,
+        }
+    }
+
     pub(crate) fn from_transport(endpoint: Endpoint, address: &str, error: TransportError) -> Self {
         match error {
             TransportError::Service(error) => Self::Service(error),

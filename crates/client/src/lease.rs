@@ -10,10 +10,22 @@ use surgepage_protocol::{LeaseId, ServiceError};
 use tokio::time::Instant;
 
 use crate::activity::{get_host_name, get_program_name};
+use crate::cleanup::CleanupGuard;
 use crate::{Client, ClientError};
 
 /// A new lease lasts only this long until the client has its id, and so can release it.
 const PROVISIONAL_DURATION: Duration = Duration::from_secs(3);
+
+/// A new lease, which is released in the background unless [`Self::into_id`] is called.
+pub struct LeaseGuard(LeaseId, CleanupGuard<ReleaseLease>);
+
+impl LeaseGuard {
+    /// Keeps the lease, and returns its id.
+    pub fn into_id(self) -> LeaseId {
+        self.1.disarm();
+        self.0
+    }
+}
 
 impl Client {
     /// Keeps `position` and every later position readable for up to `duration`.
@@ -25,20 +37,29 @@ impl Client {
         position: Position,
         duration: Duration,
     ) -> Result<LeaseId, ClientError> {
+        self.acquire_guarded_lease(position, duration).await.map(LeaseGuard::into_id)
+    }
+
+    /// Like [`Self::acquire_lease`], for a task that passes the id on to a caller that may have been
+    /// cancelled.
+    pub async fn acquire_guarded_lease(
+        &self,
+        position: Position,
+        duration: Duration,
+    ) -> Result<LeaseGuard, ClientError> {
         let (start_time, first_duration) = (Instant::now(), duration.min(PROVISIONAL_DURATION));
         let request = AcquireLease { lease: None, position, duration: first_duration, tag: None };
         let request = WithHolder { request, holder: Self::describe_holder() };
         loop {
             let lease = self.with_remaining_timeout(start_time).call_leader(&request).await?;
-            let cleanup = self.call_on_drop(ReleaseLease { lease });
+            let guard = LeaseGuard(lease, self.call_on_drop(ReleaseLease { lease }));
             if first_duration == duration {
-                cleanup.disarm();
-                return Ok(lease);
+                return Ok(guard);
             }
             let client = self.with_remaining_timeout(start_time);
             match client.renew_lease(lease, position, duration).await {
                 Err(ClientError::Service(ServiceError::LeaseEnded { .. })) => {}
-                result => return result.inspect(|_| cleanup.disarm()),
+                result => return result.map(|_| guard),
             }
         }
     }

@@ -9,13 +9,18 @@ use surgepage_protocol::records::RecordsFrame;
 use crate::{Client, ClientError, SavedRange, Subscription};
 
 /// A stream of the pages that the saved log changes, without a gap or a repetition.
-pub struct PageChangeSubscription(Subscription);
+pub struct PageChangeSubscription {
+    source: Subscription,
+    /// Why a range that `source` has passed cannot be decoded. A later range would leave a gap.
+    decode_error: Option<ClientError>,
+}
 
 impl Client {
     /// Follows the changes after `start`. Clients forward them to each other, as
     /// [`Subscription::through_peers`] describes, so this must be called inside a runtime.
     pub fn subscribe_page_changes(&self, start: Position) -> PageChangeSubscription {
-        PageChangeSubscription(Subscription::new(self, build_request(start)).through_peers())
+        let source = Subscription::new(self, build_request(start)).through_peers();
+        PageChangeSubscription { source, decode_error: None }
     }
 }
 
@@ -23,9 +28,11 @@ impl PageChangeSubscription {
     /// Waits until the log advances, for as long as it is idle. It is cancel-safe.
     pub async fn read_changes(&mut self) -> Result<PageChanges, ClientError> {
         loop {
-            let range = self.0.read_range().await?;
+            self.decode_error.clone().map_or(Ok(()), Err)?;
+            let range = self.source.read_range().await?;
             if range.header.end > range.header.start {
-                return decode_changes(&range);
+                return decode_changes(&range)
+                    .inspect_err(|error| self.decode_error = Some(error.clone()));
             }
         }
     }

@@ -13,7 +13,7 @@ the obvious loop starves slow transactions. `TransactionRun` has that loop's dec
 
 | Attempt | Position | Why it is strictly serializable |
 |---|---|---|
-| Within 1 ms of the client's last commit | That commit's | The leader checks the reads at the commit. An attempt that writes nothing, or whose function fails, sends an empty batch for that check, so "insufficient funds" is never based on outdated pages. |
+| Within 1 ms of the client's last commit, unless a function has asked for its position | That commit's | The leader checks the reads at the commit. An attempt that writes nothing, or whose function fails, sends an empty batch for that check, so "insufficient funds" is never based on outdated pages. |
 | A retry without a delay | The conflict's | It was the end of the saved log after the transaction began. |
 | Any other | `get_saved_position` | An attempt that writes nothing needs no check. |
 

@@ -10,13 +10,15 @@ use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
 use surgepage_protocol::control::discovery::MAX_POLL_INTERVAL;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::addresses::AddressTable;
 use self::epoch::EpochLease;
 pub(crate) use self::epoch::find_majority_epoch;
 
-/// A reader polls often enough that its epoch lease outlasts a failed poll.
+/// A reader polls often enough that its epoch lease outlasts a failed poll. So does a writer, which
+/// must show a loss within the second that a leader without proven disks waits for evidence.
 pub(crate) const READER_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// What a client and its siblings know about the log.
@@ -24,6 +26,8 @@ pub(crate) struct LogKnowledge {
     pub epoch: EpochLease,
     pub addresses: Arc<AddressTable>,
     pub has_reader: AtomicBool,
+    /// Changes with the history id that a majority confirms. Each writer's session has a receiver.
+    pub history_changes: watch::Sender<()>,
     /// Whether a replica has reported a read cap on any name.
     pub has_read_caps: AtomicBool,
     /// The start of the last completed poll.
@@ -36,14 +40,15 @@ impl LogKnowledge {
             epoch: EpochLease::new(Instant::now()),
             addresses: AddressTable::new(config, address_path).into(),
             has_reader: false.into(),
+            history_changes: watch::Sender::default(),
             has_read_caps: false.into(),
             poll_time: None.into(),
         }
     }
 
     pub fn compute_poll_delay(&self) -> Duration {
-        let interval =
-            if self.has_reader.load(Relaxed) { READER_POLL_INTERVAL } else { MAX_POLL_INTERVAL };
+        let is_active = self.has_reader.load(Relaxed) || self.history_changes.receiver_count() > 0;
+        let interval = if is_active { READER_POLL_INTERVAL } else { MAX_POLL_INTERVAL };
         let poll_time = *self.poll_time.lock().expect("no holder panics");
         poll_time.map_or(Duration::ZERO, |time| interval.saturating_sub(time.elapsed()))
     }

@@ -80,8 +80,9 @@ impl Read<'_> {
                 };
                 Err(archive_failure)
             }
+            // Without an error of its own, the call returns that of an earlier round, or a timeout.
             Err(_) => {
-                let error = Some(ClientError::Timeout { timeout: self.timeout });
+                let error = archive_failure.error.filter(ClientError::is_retryable);
                 Err(RoundFailure { error, is_retryable: true })
             }
         }

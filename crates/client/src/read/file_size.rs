@@ -38,7 +38,7 @@ impl Read<'_> {
         let (client, position) = (self.client, self.position);
         let remaining_time = self.timeout.saturating_sub(self.start_time.elapsed());
         let result = retry_until_timeout(remaining_time, || async {
-            let routes = client.wait_for_routes(self.timeout).await?;
+            let routes = client.wait_for_routes(self.start_time, self.timeout).await?;
             client.wait_for_epoch(self.start_time, self.timeout).await?;
             let epoch = self.select_epoch();
             let request = GetFileSize { file, position, epoch, shard_map_version: routes.version };

@@ -42,6 +42,11 @@ const OUTAGE_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// The part of its timeout that a read keeps when it waits for the client's cap.
 const PACED_READ_TIMEOUT: Duration = Duration::from_millis(250);
 
+tokio::task_local! {
+    /// The part of the timeout that [`Client::read_at_saved_position`] has used before its `read`.
+    static ELAPSED_CALL_TIME: Duration;
+}
+
 /// The limits of one read.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReadOptions {
@@ -128,7 +133,8 @@ impl Client {
 
     /// Runs `read` at [`Self::get_saved_position`]. It starts again if the client has entered a new
     /// epoch meanwhile, in whose log that position may be inside a batch, or if the position has
-    /// become too old within the client's timeout.
+    /// become too old within the client's timeout. The wait for the position counts against the
+    /// timeout of each call that `read` makes.
     pub async fn read_at_saved_position<T, Call: Future<Output = Result<T, ClientError>>>(
         &self,
         read: impl Fn(Position) -> Call,
@@ -136,21 +142,30 @@ impl Client {
         let (log_service, start_time) = (&self.shared.log_service, Instant::now());
         let mut expired_position = None;
         loop {
-            let saved = self.call_leader(&GetSavedPosition {}).await?;
+            let saved =
+                self.with_remaining_timeout(start_time).call_leader(&GetSavedPosition {}).await;
+            let saved = saved.map_err(|error| error.with_timeout(self.timeout))?;
             log_service.observe_epoch(saved.epoch)?;
-            let output = match read(saved.position).await {
-                Err(ClientError::Service(ServiceError::TooOld { .. }))
-                    if expired_position.replace(saved.position) != Some(saved.position)
-                        && start_time.elapsed() < self.timeout =>
-                {
-                    continue;
-                }
-                result => result?,
-            };
+            let output =
+                match ELAPSED_CALL_TIME.scope(start_time.elapsed(), read(saved.position)).await {
+                    Err(ClientError::Service(ServiceError::TooOld { .. }))
+                        if expired_position.replace(saved.position) != Some(saved.position)
+                            && start_time.elapsed() < self.timeout =>
+                    {
+                        continue;
+                    }
+                    result => result.map_err(|error| error.with_timeout(self.timeout))?,
+                };
             if log_service.knowledge.epoch.get_epoch() == saved.epoch {
                 return Ok(output);
             }
         }
+    }
+
+    pub(crate) fn get_read_timeout(&self, options: ReadOptions) -> Duration {
+        let get_remaining_time =
+            || self.timeout.saturating_sub(ELAPSED_CALL_TIME.try_get().unwrap_or_default());
+        options.timeout.unwrap_or_else(get_remaining_time).min(Self::MAX_TIMEOUT)
     }
 }
 
@@ -166,7 +181,7 @@ impl<'a> Read<'a> {
             position,
             position_wait_timeout: options.position_wait_timeout,
             start_time: Instant::now(),
-            timeout: options.timeout.unwrap_or(client.timeout).min(Client::MAX_TIMEOUT),
+            timeout: client.get_read_timeout(options),
             page_count,
             request_kind: FrameKind::GetPages,
             epoch: ANY_EPOCH.0.into(),
@@ -214,7 +229,7 @@ impl<'a> Read<'a> {
             .zip(page_ids)
             .map(|(caller_index, &page_id)| PageSlot { page_id, caller_index, body: None })
             .collect();
-        let routes = self.client.wait_for_routes(self.timeout).await?;
+        let routes = self.client.wait_for_routes(self.start_time, self.timeout).await?;
         let get_key = |slot: &PageSlot| routes.get_copy_set_index(slot.page_id);
         slots.sort_by_cached_key(get_key);
         let mut requests = Vec::new();
@@ -301,7 +316,7 @@ impl<'a> Read<'a> {
         max_wait: Duration,
     ) -> Result<(), ClientError> {
         if !self.client.shared.poller.is_reader.load(Relaxed) {
-            self.client.wait_for_routes(self.timeout).await?;
+            self.client.wait_for_routes(self.start_time, self.timeout).await?;
         }
         self.client.wait_for_epoch(self.start_time, self.timeout).await?;
         let shared = &self.client.shared;
@@ -321,7 +336,7 @@ impl<'a> Read<'a> {
         let mut retry_budget: Option<Arc<RetryBudget>> = None;
         let mut last_error = None;
         loop {
-            let routes = self.client.wait_for_routes(self.timeout).await?;
+            let routes = self.client.wait_for_routes(self.start_time, self.timeout).await?;
             self.client.wait_for_epoch(self.start_time, self.timeout).await?;
             let result = match self
                 .run_round(&routes, slots, round_start, last_error.is_some())

@@ -2,14 +2,16 @@
 
 mod own_writes;
 mod run;
+mod session;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PageId, Position};
-use surgepage_protocol::ServiceError;
+use surgepage_protocol::{Epoch, ServiceError};
 
 use self::own_writes::OwnWrites;
 pub use self::run::TransactionRun;
@@ -23,6 +25,7 @@ pub struct Transaction(Arc<Attempt>);
 struct Attempt {
     client: Client,
     position: Position,
+    epoch: Epoch,
     /// They are present until the attempt ends.
     accesses: Mutex<Option<Accesses>>,
 }
@@ -73,15 +76,22 @@ impl Client {
 }
 
 impl Transaction {
-    /// Returns the position of the snapshot.
+    /// Returns the position of the snapshot, at which the client can read file sizes and versions.
+    /// Changes to those cause no conflict.
     pub fn get_position(&self) -> Position {
+        self.0.client.transactions.is_position_exposed.store(true, Relaxed);
         self.0.position
+    }
+
+    /// Returns the client that runs the transaction.
+    pub fn get_client(&self) -> &Client {
+        &self.0.client
     }
 
     /// Returns a page of the snapshot, with the transaction's own records if they are native. The
     /// commit fails if another batch has changed that page.
     pub async fn get_page(&self, page_id: PageId) -> Result<Option<Bytes>, ClientError> {
-        let page = self.0.client.get_page(page_id, self.0.position).await?;
+        let page = self.read_in_epoch(self.0.client.get_page(page_id, self.0.position)).await?;
         let mut pages = [page];
         self.finish_read(&[page_id], &mut pages)?;
         Ok(pages[0].take())
@@ -89,12 +99,14 @@ impl Transaction {
 
     /// Like [`Self::get_page`], for many pages at once.
     pub async fn get_pages(&self, page_ids: &[PageId]) -> Result<Vec<Option<Bytes>>, ClientError> {
-        let mut pages = self.0.client.get_pages(page_ids, self.0.position).await?;
+        let mut pages =
+            self.read_in_epoch(self.0.client.get_pages(page_ids, self.0.position)).await?;
         self.finish_read(page_ids, &mut pages).map(|()| pages)
     }
 
-    /// Adds a native record.
+    /// Adds a native record. It fails if the cluster has another format.
     pub fn add_record(&self, page_id: PageId, operation: Operation) -> Result<(), ClientError> {
+        self.0.client.check_native_format()?;
         let result =
             self.update_accesses(|own| encode_record(&mut own.batch, page_id, operation))?;
         Ok(result.map_err(|error| ServiceError::invalid(error.reason))?)
@@ -108,6 +120,17 @@ impl Transaction {
     /// Exempts the writes to a page whose operations commute from the check, unless it is also read.
     pub fn add_unchecked_page(&self, page_id: PageId) -> Result<(), ClientError> {
         self.update_accesses(|own| _ = own.unchecked_pages.insert(page_id))
+    }
+
+    /// Fails if the client has left the attempt's epoch, since a later one reuses its position.
+    async fn read_in_epoch<T>(
+        &self,
+        read: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let lease = &self.0.client.shared.log_service.knowledge.epoch;
+        lease.check_call_epoch(Some(self.0.epoch))?;
+        let result = read.await;
+        lease.check_call_epoch(Some(self.0.epoch)).and(result)
     }
 
     fn finish_read(

@@ -1,17 +1,21 @@
-//! The attempts of one transaction, and the writer that a client's transactions share.
+//! The attempts of one transaction.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use surgepage_format::Position;
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::condition::{Condition, MAX_CONDITION_PAGES, Priority};
 use surgepage_protocol::control::log::{GetSavedPosition, SavedPosition};
-use surgepage_protocol::{Epoch, ServiceError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::session::TransactionSession;
 use super::{Accesses, Attempt, Transaction};
 use crate::machines::{Retry, RetryPolicy};
-use crate::{Client, ClientError, Writer};
+use crate::writer::AdmittedBy;
+use crate::{Client, ClientError};
 
 /// A transaction that begins this soon after the client's last commit reads at that position, which
 /// saves a commit's time. The leader then checks its reads, also if it writes nothing.
@@ -23,30 +27,24 @@ const MAX_ENDED_SESSIONS: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct TransactionWriter {
-    writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
+    session: TransactionSession,
     last_commit: Mutex<Option<(SavedPosition, Instant)>>,
+    /// Whether a function has asked for its position. The leader cannot check what it reads there
+    /// through the client, so the client then uses no [`Snapshot::Recent`].
+    pub(super) is_position_exposed: AtomicBool,
 }
 
 impl Client {
     /// Ends the session of [`Self::run_transaction`], if it has one. Dropping the client and its
     /// clones does the same in the background. A later transaction opens another.
     pub async fn close_transaction_writer(&self) -> Result<(), ClientError> {
-        let Some(writer) = self.transactions.writer.lock().await.take() else { return Ok(()) };
-        match writer.close_by_reference().await {
-            // Its transaction was cancelled.
-            Err(ClientError::Service(ServiceError::Conflict(_))) => Ok(()),
-            result => result,
-        }
+        self.transactions.session.close_writer().await
     }
 
-    async fn get_transaction_writer(&self) -> Result<Arc<Writer>, ClientError> {
-        let mut writer = self.transactions.writer.lock().await;
-        if writer.is_none() {
-            // A writer that held `transactions` would never be dropped.
-            let client = Self { transactions: Arc::default(), cache: None, ..self.clone() };
-            *writer = Some(Box::pin(client.open_writer()).await?.into());
-        }
-        Ok(writer.clone().expect("it was just opened"))
+    /// Returns a handle whose transactions commit on `runtime`, wherever their attempts run.
+    pub(crate) fn with_commit_runtime(self, runtime: Handle) -> Self {
+        let session = TransactionSession::with_host(self.clone(), runtime);
+        Self { transactions: Arc::new(TransactionWriter { session, ..Default::default() }), ..self }
     }
 }
 
@@ -72,7 +70,6 @@ enum Snapshot {
 
 struct OpenAttempt {
     transaction: Transaction,
-    epoch: Epoch,
     is_current: bool,
     start_time: Instant,
 }
@@ -81,7 +78,8 @@ impl TransactionRun {
     /// Begins a transaction.
     pub fn new(client: &Client) -> Self {
         let last_commit = *client.transactions.last_commit.lock().expect("no holder panics");
-        let next_snapshot = match last_commit {
+        let is_position_exposed = client.transactions.is_position_exposed.load(Relaxed);
+        let next_snapshot = match last_commit.filter(|_| !is_position_exposed) {
             Some((saved, time)) if time.elapsed() < MAX_SNAPSHOT_AGE => Snapshot::Recent(saved),
             _ => Snapshot::Delayed(Duration::ZERO),
         };
@@ -120,10 +118,9 @@ impl TransactionRun {
         let id = self.client.shared.reporter_id ^ fastrand::u64(..);
         self.priority.get_or_insert(Priority { first_position: position, id });
         let (client, accesses) = (self.client.clone(), Mutex::new(Some(Accesses::default())));
-        let transaction = Transaction(Arc::new(Attempt { client, position, accesses }));
+        let transaction = Transaction(Arc::new(Attempt { client, position, epoch, accesses }));
         self.attempt = Some(OpenAttempt {
             transaction: transaction.clone(),
-            epoch,
             is_current: !matches!(snapshot, Snapshot::Recent(_)),
             start_time: Instant::now(),
         });
@@ -137,17 +134,21 @@ impl TransactionRun {
         &mut self,
         should_commit: bool,
     ) -> Result<Option<Position>, ClientError> {
-        let OpenAttempt { transaction, epoch, is_current, start_time } = (self.attempt.take())
+        let OpenAttempt { transaction, is_current, start_time } = (self.attempt.take())
             .ok_or_else(|| ServiceError::invalid("the transaction has no open attempt"))?;
         let accesses = transaction.0.accesses.lock().expect("no holder panics").take();
         let Accesses { batch, read_pages, unchecked_pages, .. } = accesses.unwrap_or_default();
         let batch = if should_commit { batch } else { Vec::new() };
         let lease = &self.client.shared.log_service.knowledge.epoch;
         lease.check_pin()?;
-        if lease.get_epoch() != epoch {
+        let Attempt { position, epoch, .. } = *transaction.0;
+        let transactions = &self.client.transactions;
+        if lease.get_epoch() != epoch
+            || (!is_current && transactions.is_position_exposed.load(Relaxed))
+        {
             return Ok(None);
-        } else if batch.is_empty() && (is_current || read_pages.is_empty()) {
-            return Ok(Some(transaction.get_position()));
+        } else if batch.is_empty() && (is_current || (read_pages.is_empty() && !should_commit)) {
+            return Ok(Some(position));
         } else if batch.is_empty() && read_pages.len() > MAX_CONDITION_PAGES {
             return Ok(None);
         }
@@ -156,21 +157,22 @@ impl TransactionRun {
             reservation_time: self.policy.get_reservation_time(start_time.elapsed()),
             read_pages: Vec::from_iter(read_pages),
             unchecked_pages: Vec::from_iter(unchecked_pages.into_iter().filter(|_| should_commit)),
-            ..Condition::new(epoch, transaction.get_position())
+            ..Condition::new(epoch, position)
         };
-        let writer = self.client.get_transaction_writer().await?;
+        let deadline = Instant::now() + self.client.timeout;
+        let writer = transactions.session.get_writer(&self.client).await?;
         let has_records = !batch.is_empty();
-        let append =
-            async { writer.submit_batch(batch.into(), None, Some(condition)).await?.await };
+        let submit = writer.submit_batch(batch.into(), None, Some(condition), AdmittedBy::AnyTask);
+        let append = async { submit.await?.await };
         let result = match has_records {
             true => append.await,
-            false => (timeout(self.client.timeout, append).await)
+            false => (timeout_at(deadline, append).await)
                 .unwrap_or(Err(ClientError::Timeout { timeout: self.client.timeout })),
         };
         match result {
             Ok(appended) => {
                 let commit = (SavedPosition { position: appended.end, epoch }, Instant::now());
-                *self.client.transactions.last_commit.lock().expect("no holder panics") =
+                *transactions.last_commit.lock().expect("no holder panics") =
                     has_records.then_some(commit);
                 Ok(Some(appended.end))
             }
@@ -192,8 +194,7 @@ impl TransactionRun {
                 | ClientError::OutcomeUnknown { .. }),
             ) => {
                 // While an exclusive writer is open, the next attempt fails to open a session.
-                let mut current_writer = self.client.transactions.writer.lock().await;
-                current_writer.take_if(|current| Arc::ptr_eq(current, &writer));
+                transactions.session.discard_writer(&writer);
                 let may_be_saved =
                     has_records && matches!(error, ClientError::OutcomeUnknown { .. });
                 self.ended_session_count += 1;

@@ -1,28 +1,29 @@
 //! The handle through which an application appends to the log.
 
+mod admission;
 mod open;
+mod outcome;
 mod session;
 mod upload;
 
-use std::collections::BTreeMap;
-use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::condition::{Condition, check_page_count};
-use surgepage_protocol::control::log::OpenedWriter;
-use surgepage_protocol::message::{
-    Appended, CONDITION_MARKER, MAX_APPENDS_IN_FLIGHT, check_batch_size,
-};
+use surgepage_protocol::control::log::{ConfirmAppend, OpenedWriter};
+use surgepage_protocol::message::{Appended, CONDITION_MARKER, check_batch_size};
 use surgepage_protocol::{ServiceError, WriterId};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use self::session::{OutcomeSender, Session, announce_batch, close_session};
+use self::admission::AdmissionQueue;
+pub(crate) use self::admission::AdmittedBy;
+pub use self::outcome::{AppendOutcome, PendingAppend};
+use self::outcome::{OutcomeSender, UnreportedErrors, create_abandoned_error};
+use self::session::{Session, announce_batch, confirm_and_close_session};
 use crate::activity::ActivityCounters;
 use crate::machines::{Outcome, Submission};
 use crate::{Client, ClientError};
@@ -43,7 +44,7 @@ pub struct AppendCondition {
     pub unchecked_pages: Vec<PageId>,
 }
 
-/// A session that saves batches exactly once, in the order of submission.
+/// A session that saves batches exactly once, in the order in which their calls are first polled.
 ///
 /// Up to 64 batches or 64 MiB are in flight. A background task retries each one with its original
 /// sequence number through pushback, lost connections and leader changes, without a time limit. To
@@ -55,74 +56,68 @@ pub struct AppendCondition {
 pub struct Writer {
     client: Client,
     opened: OpenedWriter,
-    /// It is present until the writer is closed.
-    channels: Mutex<Option<SessionChannels>>,
-    window_slots: Arc<Semaphore>,
+    /// It is present until the writer is closed. Dropping it starts the session's close timeout.
+    close_guard: Mutex<Option<oneshot::Sender<()>>>,
     state: Arc<SharedState>,
     task: Shared<BoxFuture<'static, Result<(), ClientError>>>,
 }
 
-/// Dropping them tells the session to finish.
-struct SessionChannels {
-    /// `window_slots` bounds its length.
-    submissions: mpsc::UnboundedSender<Submission<OutcomeSender>>,
-    _close_guard: oneshot::Sender<()>,
-}
-
-#[derive(Default)]
 struct SharedState {
+    admission: AdmissionQueue,
     counters: Arc<ActivityCounters>,
     pushback_count: AtomicU64,
     /// The highest [`Outcome::refusal_count`] that the caller has received.
     observed_refusal_count: AtomicU64,
-    next_batch_index: AtomicU64,
     /// Whether the session stays open when its task ends.
     keeps_session: AtomicBool,
     unreported_errors: Mutex<UnreportedErrors>,
-}
-
-/// The errors that no [`PendingAppend`] has returned, by the index of their batch.
-#[derive(Default)]
-struct UnreportedErrors {
-    errors: BTreeMap<u64, ClientError>,
-    /// Of the failed batches whose [`PendingAppend`] was dropped, only this one stays in `errors`.
-    first_dropped_index: Option<u64>,
+    /// The unknown outcomes that are delivered once the leader has ended the session.
+    deferred_outcomes: Mutex<Vec<(OutcomeSender, Outcome)>>,
+    /// The acknowledged batch with the highest sequence number.
+    last_acknowledged: Mutex<Option<ConfirmAppend>>,
 }
 
 impl SharedState {
-    fn lock_unreported_errors(&self) -> MutexGuard<'_, UnreportedErrors> {
-        self.unreported_errors.lock().expect("the lock is never poisoned")
+    fn lock_deferred_outcomes(&self) -> MutexGuard<'_, Vec<(OutcomeSender, Outcome)>> {
+        self.deferred_outcomes.lock().expect("no holder panics")
     }
 
-    fn record_dropped_outcome(&self, batch_index: u64, outcome: &Outcome) {
-        if outcome.result.is_err() {
-            let mut unreported = self.lock_unreported_errors();
-            let other_index = unreported.first_dropped_index.unwrap_or(u64::MAX);
-            unreported.first_dropped_index = Some(batch_index.min(other_index));
-            unreported.errors.remove(&batch_index.max(other_index));
-        }
+    fn lock_last_acknowledged(&self) -> MutexGuard<'_, Option<ConfirmAppend>> {
+        self.last_acknowledged.lock().expect("no holder panics")
     }
+}
 
-    /// Fails with the first error that its batch's [`PendingAppend`] has not returned.
-    fn check_unreported_errors(&self) -> Result<(), ClientError> {
-        self.lock_unreported_errors().errors.values().next().cloned().map_or(Ok(()), Err)
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.state.admission.close();
     }
 }
 
 impl Writer {
     fn start(client: &Client, opened: OpenedWriter, is_exclusive: bool) -> Self {
         let (submissions, receiver) = mpsc::unbounded_channel();
-        let counters = client.shared.counters.clone();
-        let state = Arc::new(SharedState { counters, ..SharedState::default() });
-        let session = Session::new(client.clone(), opened.writer, receiver, state.clone());
-        let window_slots = Arc::new(Semaphore::new(MAX_APPENDS_IN_FLIGHT));
-        let (_close_guard, closed) = oneshot::channel();
-        let channels = Mutex::new(Some(SessionChannels { submissions, _close_guard }));
+        let state = Arc::new(SharedState {
+            admission: AdmissionQueue::new(submissions),
+            counters: client.shared.counters.clone(),
+            pushback_count: 0.into(),
+            observed_refusal_count: 0.into(),
+            keeps_session: false.into(),
+            unreported_errors: Mutex::default(),
+            deferred_outcomes: Mutex::default(),
+            last_acknowledged: Mutex::default(),
+        });
+        let session = Session::new(client.clone(), &opened, receiver, state.clone());
+        let (close_guard, closed) = oneshot::channel();
         let task = tokio::spawn(session.run(closed, is_exclusive))
             .map(|result| result.unwrap_or_else(|_| Err(create_abandoned_error())))
             .boxed()
             .shared();
-        Self { client: client.clone(), opened, channels, window_slots, state, task }
+        Self { client: client.clone(), opened, close_guard: Some(close_guard).into(), state, task }
+    }
+
+    /// Returns the client that has opened the writer.
+    pub fn get_client(&self) -> &Client {
+        &self.client
     }
 
     /// Returns the session's id.
@@ -146,10 +141,10 @@ impl Writer {
         self.state.keeps_session.store(true, Relaxed);
     }
 
-    /// Saves `batch` atomically and returns its positions. Cancelling the call does not withdraw a
-    /// batch that is already submitted.
+    /// Saves `batch` atomically and returns its positions. Cancelling the call withdraws the
+    /// batch only if it still waits for room in the window.
     pub async fn append(&self, batch: impl Into<Bytes>) -> Result<Appended, ClientError> {
-        self.submit(batch, None).await?.await
+        self.enqueue_batch(batch, None, None).await?.await
     }
 
     /// Like [`Self::append`], but fails with [`ServiceError::Conflict`] unless `condition` holds.
@@ -159,11 +154,12 @@ impl Writer {
         batch: impl Into<Bytes>,
         condition: AppendCondition,
     ) -> Result<Appended, ClientError> {
-        self.submit_if(batch, None, Some(condition)).await?.await
+        self.enqueue_batch(batch, None, Some(condition)).await?.await
     }
 
     /// Waits for room in the window, queues `batch`, and returns the future of its outcome. If the
-    /// call is cancelled or fails, the batch is not queued.
+    /// call is cancelled or fails, the batch is not queued. Later batches wait for it, so a waiting
+    /// call must be polled or dropped.
     ///
     /// With `expected_start`, the batch is saved only if the log ends there. Otherwise its outcome
     /// is [`ServiceError::PositionMismatch`].
@@ -172,7 +168,7 @@ impl Writer {
         batch: impl Into<Bytes>,
         expected_start: Option<Position>,
     ) -> Result<PendingAppend, ClientError> {
-        self.submit_batch(batch.into(), expected_start, None).await
+        self.submit_batch(batch.into(), expected_start, None, AdmittedBy::Caller).await
     }
 
     /// Like [`Self::submit`], with the `condition` of [`Self::append_if`].
@@ -182,12 +178,28 @@ impl Writer {
         expected_start: Option<Position>,
         condition: Option<AppendCondition>,
     ) -> Result<PendingAppend, ClientError> {
-        let condition = condition.map(|condition| Condition {
+        let condition = condition.map(|condition| self.convert_condition(condition));
+        self.submit_batch(batch.into(), expected_start, condition, AdmittedBy::Caller).await
+    }
+
+    /// Like [`Self::submit_if`], but `batch` enters the window also while the call is not polled.
+    /// So a suspended call delays no later batch, and a cancelled one may have queued its batch.
+    pub async fn enqueue_batch(
+        &self,
+        batch: impl Into<Bytes>,
+        expected_start: Option<Position>,
+        condition: Option<AppendCondition>,
+    ) -> Result<PendingAppend, ClientError> {
+        let condition = condition.map(|condition| self.convert_condition(condition));
+        self.submit_batch(batch.into(), expected_start, condition, AdmittedBy::AnyTask).await
+    }
+
+    fn convert_condition(&self, condition: AppendCondition) -> Condition {
+        Condition {
             read_pages: condition.read_pages,
             unchecked_pages: condition.unchecked_pages,
             ..Condition::new(self.opened.epoch, condition.unchanged_since)
-        });
-        self.submit_batch(batch.into(), expected_start, condition).await
+        }
     }
 
     pub(crate) async fn submit_batch(
@@ -195,6 +207,7 @@ impl Writer {
         batch: Bytes,
         expected_start: Option<Position>,
         condition: Option<Condition>,
+        admitted_by: AdmittedBy,
     ) -> Result<PendingAppend, ClientError> {
         let start_time = Instant::now();
         if condition.is_none() || !batch.is_empty() {
@@ -207,28 +220,23 @@ impl Writer {
         }
         // A refusal that the caller sees during the wait must still abort this batch.
         let observed_refusal_count = self.state.observed_refusal_count.load(Relaxed);
-        let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES).max(1) as u32;
-        let window_slots = tokio::select! {
-            biased;
-            slots = self.window_slots.clone().acquire_many_owned(slot_count) => slots,
-            never = async { Box::pin(announce_batch(self, &batch)).await } => match never {},
-        };
-        let channels = self.channels.lock().expect("the lock is never poisoned");
-        let (Ok(_window_slots), Some(channels)) = (window_slots, &*channels) else {
-            return Err(ServiceError::Fenced { reason: "it is closed".to_owned() }.into());
-        };
-        let batch_index = self.state.next_batch_index.fetch_add(1, Relaxed);
-        let (sender, receiver) = oneshot::channel();
-        let state = self.state.clone();
-        // If the task is gone, the dropped `sender` reports that.
-        let _ = channels.submissions.send(Submission {
-            batch,
+        let slot_count = batch.len().div_ceil(WINDOW_SLOT_BYTES).max(1);
+        let ((sender, receiver), state) = (oneshot::channel(), self.state.clone());
+        let mut queued = self.state.admission.push_batch(admitted_by, |batch_index| Submission {
+            batch: batch.clone(),
             expected_start,
             condition: condition.map(Arc::new),
             observed_refusal_count,
-            sink: OutcomeSender { sender, batch_index, start_time, state, _window_slots },
+            sink: OutcomeSender { sender, batch_index, start_time, state, slot_count },
         });
-        Ok(PendingAppend { receiver, batch_index, state: self.state.clone() })
+        let pending =
+            PendingAppend { receiver, batch_index: queued.index, state: self.state.clone() };
+        tokio::select! {
+            biased;
+            result = &mut queued => result?,
+            never = async { Box::pin(announce_batch(self, &batch)).await } => match never {},
+        }
+        Ok(pending)
     }
 
     /// Waits for the outcome of every submitted batch and ends the session, within the client's
@@ -245,50 +253,14 @@ impl Writer {
     /// and later calls of [`Self::submit`] fail with [`ServiceError::Fenced`].
     pub async fn close_by_reference(&self) -> Result<(), ClientError> {
         self.state.keeps_session.store(false, Relaxed);
-        self.window_slots.close();
-        self.channels.lock().expect("the lock is never poisoned").take();
+        self.state.admission.close();
+        self.close_guard.lock().expect("no holder panics").take();
         let result = match self.task.peek() {
             Some(Err(error)) if error.is_retryable() => {
-                close_session(&self.client, self.opened.writer).await
+                confirm_and_close_session(&self.client, self.opened.writer, &self.state).await
             }
             _ => self.task.clone().await,
         };
         self.state.check_unreported_errors().and(result)
     }
-}
-
-/// The outcome of a submitted batch. Dropping it does not withdraw the batch.
-#[must_use = "only the outcome says whether the batch was saved"]
-pub struct PendingAppend {
-    receiver: oneshot::Receiver<Outcome>,
-    batch_index: u64,
-    state: Arc<SharedState>,
-}
-
-impl Future for PendingAppend {
-    type Output = Result<Appended, ClientError>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let outcome = ready!(Pin::new(&mut self.receiver).poll(context));
-        let outcome = outcome.map_err(|_| create_abandoned_error())?;
-        if outcome.result.is_err() {
-            self.state.observed_refusal_count.fetch_max(outcome.refusal_count, Relaxed);
-            self.state.lock_unreported_errors().errors.remove(&self.batch_index);
-        }
-        Poll::Ready(outcome.result)
-    }
-}
-
-impl Drop for PendingAppend {
-    fn drop(&mut self) {
-        self.receiver.close();
-        if let Ok(outcome) = self.receiver.try_recv() {
-            self.state.record_dropped_outcome(self.batch_index, &outcome);
-        }
-    }
-}
-
-fn create_abandoned_error() -> ClientError {
-    let cause = ServiceError::unavailable("the writer was closed, or its runtime has shut down");
-    ClientError::OutcomeUnknown { cause }
 }

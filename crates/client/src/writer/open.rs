@@ -20,6 +20,13 @@ impl Client {
         Ok(Writer::start(self, self.open_session(false, None).await?, false))
     }
 
+    /// Like [`Self::open_writer`], but the call ends at `deadline`.
+    pub(crate) async fn open_writer_until(&self, deadline: Instant) -> Result<Writer, ClientError> {
+        let client = self.with_timeout(deadline.saturating_duration_since(Instant::now()));
+        let opened = client.open_session(false, None).await;
+        Ok(Writer::start(self, opened.map_err(|error| error.with_timeout(self.timeout))?, false))
+    }
+
     /// Opens the only writer. Every earlier writer's appends fail as fenced, and so does
     /// [`Self::open_writer`], until this writer is closed or its process has been silent for 8 s.
     pub async fn open_exclusive_writer(&self) -> Result<Writer, ClientError> {

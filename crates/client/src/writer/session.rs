@@ -7,49 +7,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
-use surgepage_format::Position;
 use surgepage_protocol::control::holders::RenewWriter;
 use surgepage_protocol::control::log::{
-    AnnounceBatch, BatchId, CloseWriter, ConfirmAppend, SavedPosition,
+    AnnounceBatch, BatchId, CloseWriter, ConfirmAppend, OpenedWriter, SavedPosition,
 };
 use surgepage_protocol::control::metadata::HexBytes;
 use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_protocol::message::{Appended, MAX_EXEMPT_BATCH_BYTES};
-use surgepage_protocol::{ServiceError, WriterId};
+use surgepage_protocol::{Epoch, ServiceError, WriterId};
 use surgepage_transport::{Connection, FrameReader, TransportError, UploadState};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::outcome::{OutcomeSender, create_abandoned_error};
 use super::upload::UploadMonitor;
-use super::{SharedState, Writer, create_abandoned_error};
+use super::{SharedState, Writer};
 use crate::log_service::{LEADER_CHECK_INTERVAL, LogService};
-use crate::machines::{Outcome, OutcomeSink, Submission, Window};
+use crate::machines::{Submission, Window};
 use crate::partition_report::Caller;
 use crate::{Client, ClientError};
-
-/// The other end of a [`PendingAppend`].
-pub(super) struct OutcomeSender {
-    pub sender: oneshot::Sender<Outcome>,
-    pub batch_index: u64,
-    pub start_time: Instant,
-    pub state: Arc<SharedState>,
-    pub _window_slots: OwnedSemaphorePermit,
-}
-
-impl OutcomeSink for OutcomeSender {
-    fn send_outcome(self, outcome: Outcome) {
-        match &outcome.result {
-            Ok(_) => self.state.counters.commit_latency.record_latency(self.start_time.elapsed()),
-            Err(error) => {
-                self.state.lock_unreported_errors().errors.insert(self.batch_index, error.clone());
-            }
-        }
-        if let Err(outcome) = self.sender.send(outcome) {
-            self.state.record_dropped_outcome(self.batch_index, &outcome);
-        }
-    }
-}
 
 /// How long appends may stay unanswered before the connection is replaced, unless its upload
 /// advances. It doubles with each replacement that gets no answer either, so that a large batch
@@ -70,16 +47,32 @@ async fn send_renewals(client: Client, writer: WriterId) {
     }
 }
 
-/// Shows the leader each new value of `acknowledged`, in case the replicas have returned with older
-/// disks. It runs until the sender is dropped.
-async fn confirm_appends(client: Client, mut acknowledged: watch::Receiver<ConfirmAppend>) {
+/// Shows the leader the last acknowledged batch, in case the replicas have returned with older
+/// disks. It does so after each lost connection and each of `history_changes`, and never returns.
+async fn confirm_appends(
+    client: Client,
+    state: Arc<SharedState>,
+    connection_loss: Arc<Notify>,
+    mut history_changes: watch::Receiver<()>,
+) {
     let client = client.with_timeout(MIN_SILENCE_TIMEOUT);
-    while acknowledged.changed().await.is_ok() {
-        let request = *acknowledged.borrow_and_update();
-        if client.call_leader(&request).await.is_err_and(|error| error.is_retryable()) {
-            sleep(RENEWAL_INTERVAL).await;
-            acknowledged.mark_changed();
+    loop {
+        tokio::select! {
+            () = connection_loss.notified() => {}
+            _ = history_changes.changed() => {}
         }
+        while confirm_last_append(&client, &state).await.is_err() {
+            sleep(RENEWAL_INTERVAL).await;
+        }
+    }
+}
+
+/// Fails if no leader has answered, or if its log ends before the last acknowledged batch.
+async fn confirm_last_append(client: &Client, state: &SharedState) -> Result<(), ClientError> {
+    let Some(request) = *state.lock_last_acknowledged() else { return Ok(()) };
+    match client.call_leader(&request).await {
+        Err(error) if error.is_retryable() => Err(error),
+        _ => Ok(()),
     }
 }
 
@@ -101,8 +94,19 @@ pub(super) async fn announce_batch(writer: &Writer, batch: &[u8]) -> Infallible 
     }
 }
 
+/// Like [`close_session`], but first shows the leader the evidence that ends with the writer.
+pub(super) async fn confirm_and_close_session(
+    client: &Client,
+    writer: WriterId,
+    state: &SharedState,
+) -> Result<(), ClientError> {
+    let start_time = Instant::now();
+    confirm_last_append(client, state).await?;
+    close_session(&client.with_remaining_timeout(start_time), writer).await
+}
+
 /// Ends the session `writer`, unless it has ended.
-pub(super) async fn close_session(client: &Client, writer: WriterId) -> Result<(), ClientError> {
+async fn close_session(client: &Client, writer: WriterId) -> Result<(), ClientError> {
     match client.call_leader(&CloseWriter { writer }).await {
         Err(ClientError::Service(ServiceError::Fenced { .. })) => Ok(()),
         result => result,
@@ -112,38 +116,37 @@ pub(super) async fn close_session(client: &Client, writer: WriterId) -> Result<(
 pub(super) struct Session {
     client: Client,
     writer: WriterId,
+    epoch: Epoch,
     submissions: mpsc::UnboundedReceiver<Submission<OutcomeSender>>,
     state: Arc<SharedState>,
     window: Window<OutcomeSender>,
     silence_timeout: Duration,
-    /// The sequence number and the end of the last acknowledged batch.
-    last_acknowledged: Option<(u64, Position)>,
-    /// That batch when the last connection ended.
-    append_to_confirm: watch::Sender<ConfirmAppend>,
+    connection_loss: Arc<Notify>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.state.admission.close();
+        self.deliver_deferred_outcomes();
+    }
 }
 
 impl Session {
     pub fn new(
         client: Client,
-        writer: WriterId,
+        opened: &OpenedWriter,
         submissions: mpsc::UnboundedReceiver<Submission<OutcomeSender>>,
         state: Arc<SharedState>,
     ) -> Self {
-        let window = Window::new(writer);
-        let (epoch, position) =
-            (client.shared.log_service.knowledge.epoch.get_epoch(), Position(0));
         Self {
             client,
-            writer,
+            writer: opened.writer,
+            epoch: opened.epoch,
             submissions,
             state,
-            window,
-            last_acknowledged: None,
-            append_to_confirm: watch::Sender::new(ConfirmAppend {
-                acknowledged: SavedPosition { position, epoch },
-                batch: None,
-            }),
+            window: Window::new(opened.writer),
             silence_timeout: MIN_SILENCE_TIMEOUT,
+            connection_loss: Arc::default(),
         }
     }
 
@@ -161,10 +164,16 @@ impl Session {
             close_time = Some(Instant::now());
             sleep(timeout).await;
         };
+        let confirmations = confirm_appends(
+            self.client.clone(),
+            self.state.clone(),
+            self.connection_loss.clone(),
+            self.client.shared.log_service.knowledge.history_changes.subscribe(),
+        );
         tokio::select! {
             biased;
             () = send_renewals(self.client.clone(), self.writer), if is_exclusive => {}
-            () = confirm_appends(self.client.clone(), self.append_to_confirm.subscribe()) => {}
+            () = confirmations => {}
             () = self.save_all_batches() => {}
             () = close_timeout => {}
         }
@@ -176,10 +185,8 @@ impl Session {
             return Err(create_abandoned_error());
         }
         let client = self.client.with_remaining_timeout(close_time.unwrap_or_else(Instant::now));
-        close_session(&client, self.writer).await.map_err(|error| match error {
-            ClientError::Timeout { .. } => ClientError::Timeout { timeout },
-            error => error,
-        })?;
+        let result = confirm_and_close_session(&client, self.writer, &self.state).await;
+        result.map_err(|error| error.with_timeout(timeout))?;
         cleanup.disarm();
         Ok(())
     }
@@ -189,13 +196,13 @@ impl Session {
         loop {
             let leader_index = log_service.get_leader_index();
             let result = self.exchange_with_replica(&log_service, leader_index).await;
-            self.window.handle_connection_loss();
-            if let Some((sequence, end)) = self.last_acknowledged {
-                self.append_to_confirm.send_modify(|request| {
-                    request.acknowledged.position = end;
-                    request.batch = Some(BatchId { writer: self.writer, sequence });
-                });
+            if self.window.is_empty() && self.submissions.is_closed() && self.submissions.is_empty()
+            {
+                return;
             }
+            self.window.handle_connection_loss();
+            self.connection_loss.notify_one();
+            self.resolve_deferred_outcomes().await;
             if let Err(error) = result {
                 tracing::debug!(writer = %self.writer, %error, "looking for the log leader");
                 log_service.redirect_after_error(leader_index, Caller::Writer, &error).await;
@@ -206,6 +213,23 @@ impl Session {
                 self.window.push_submission(submission);
             }
         }
+    }
+
+    /// Ends the session at the leader before a caller learns of an unknown outcome. A read of the
+    /// log is then final for that batch.
+    async fn resolve_deferred_outcomes(&mut self) {
+        if !self.state.lock_deferred_outcomes().is_empty() {
+            let client = self.client.with_timeout(Client::MAX_TIMEOUT);
+            if let Err(error) = close_session(&client, self.writer).await {
+                tracing::debug!(writer = %self.writer, %error, "cannot end the session");
+            }
+            self.deliver_deferred_outcomes();
+        }
+    }
+
+    fn deliver_deferred_outcomes(&self) {
+        let outcomes = std::mem::take(&mut *self.state.lock_deferred_outcomes());
+        outcomes.into_iter().for_each(|(sender, outcome)| sender.deliver_outcome(outcome));
     }
 
     /// Sends batches to one replica until the writer is finished, another replica leads, the route
@@ -239,6 +263,7 @@ impl Session {
         while is_open || !self.window.is_empty() {
             if self.window.needs_rewind() {
                 sleep(self.window.rewind()).await;
+                self.resolve_deferred_outcomes().await;
                 continue;
             }
             while let Some(append) = self.window.take_next_append() {
@@ -305,8 +330,14 @@ impl Session {
             _ => Err(frame.parse_json()?),
         };
         if let Ok(appended) = &reply {
-            self.last_acknowledged =
-                self.last_acknowledged.max(Some((frame.request_id, appended.end)));
+            let mut last = self.state.lock_last_acknowledged();
+            let sequence = frame.request_id;
+            if last.and_then(|last| last.batch).is_none_or(|batch| batch.sequence < sequence) {
+                *last = Some(ConfirmAppend {
+                    acknowledged: SavedPosition { position: appended.end, epoch: self.epoch },
+                    batch: Some(BatchId { writer: self.writer, sequence }),
+                });
+            }
         }
         if let Err(ServiceError::Pushback { .. }) = reply {
             self.state.pushback_count.fetch_add(1, Relaxed);

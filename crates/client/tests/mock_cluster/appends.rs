@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use surgepage_client::{AppendCondition, Appended, ClientError, Position, ServiceError};
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::{CloseWriter, ConfirmAppend};
 use surgepage_protocol::frame::WHOLE_REQUEST;
 use surgepage_protocol::message::{Append, MAX_APPENDS_IN_FLIGHT};
 
@@ -167,4 +169,33 @@ async fn submit_that_waits_for_the_window_does_not_overtake_a_refused_batch() {
     let refuse_request = |request: Request| request.send_error(WHOLE_REQUEST, cause.clone());
     let outcome = cluster.run_with(scenario, refuse_request).await;
     assert_eq!(outcome, Err(ClientError::Aborted { cause }));
+}
+
+/// The leader could otherwise save a delayed copy after the caller has read the log.
+#[tokio::test]
+async fn leader_ends_the_session_before_an_unknown_outcome_is_reported() {
+    let mut cluster = MockCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    let cause =
+        ServiceError::PositionMismatch { expected_start: Position(9), log_end: Position(5) };
+    let mut errors = [ServiceError::unavailable("deposed"), cause.clone()].into_iter();
+    let handle_request =
+        |request: Request| request.send_error(WHOLE_REQUEST, errors.next().unwrap());
+    let pending = writer.submit(vec![1], Some(Position(9))).await.unwrap();
+    let outcome = cluster.run_with(pending, handle_request).await;
+    assert_eq!(outcome, Err(ClientError::OutcomeUnknown { cause }));
+    assert_eq!(cluster.count_calls(CloseWriter::METHOD), 1);
+}
+
+#[tokio::test]
+async fn idle_writer_confirms_its_last_append_in_each_history_and_before_its_close() {
+    let mut cluster = MockCluster::start().await;
+    let writer = cluster.client.open_writer().await.unwrap();
+    cluster.run_with(writer.append(vec![1]), Request::acknowledge_append).await.unwrap();
+    for history_id in 1..3 {
+        cluster.change_history_and_wait_for_confirmation(history_id).await;
+    }
+    writer.close().await.unwrap();
+    let confirmation_count = cluster.count_calls(ConfirmAppend::METHOD);
+    assert!(confirmation_count >= 3, "{confirmation_count}");
 }

@@ -4,18 +4,19 @@ mod appends;
 mod epochs;
 mod leases;
 mod reads;
+mod scheduling;
 mod subscriptions;
 mod transactions;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use surgepage_client::{Client, ClusterConfig, Endpoint, Position, ServiceError};
+use surgepage_client::{Appended, Client, ClusterConfig, Endpoint, Position, ServiceError};
 use surgepage_config::{LogReplicaConfig, PageServerConfig};
 use surgepage_protocol::control::discovery::{GetLogView, LogView};
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, GetSavedPosition, GetShardMap, GetShardMapVersion, OpenWriter,
-    OpenedWriter, ReleaseLease, SavedPosition, Subscribe,
+    AcquireLease, CloseWriter, ConfirmAppend, GetSavedPosition, GetShardMap, GetShardMapVersion,
+    OpenWriter, OpenedWriter, ReleaseLease, SavedPosition, Subscribe,
 };
 use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
@@ -38,12 +39,36 @@ impl Request {
     fn send_error(&self, item_index: u16, error: ServiceError) {
         self.sender.send(|output| encode_error(output, self.frame.request_id, item_index, &error));
     }
+
+    fn acknowledge_append(self) {
+        let appended = Appended { start: Position(5), end: Position(6) };
+        self.sender.send(|output| appended.encode(output, self.frame.request_id));
+    }
+}
+
+/// The state of the mock replica's control methods.
+#[derive(Default)]
+struct MockLog {
+    history_id: u32,
+    /// A method whose calls get no reply.
+    ignored_method: Option<&'static str>,
+    called_methods: Vec<String>,
+}
+
+async fn wait_until(is_met: impl Fn() -> bool) {
+    let poll = async {
+        while !is_met() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll).await.unwrap();
 }
 
 /// One log replica and three page servers. The only shard starts on servers 0 and 1.
 struct MockCluster {
     client: Client,
     shard_map: Arc<Mutex<ShardMap>>,
+    log: Arc<Mutex<MockLog>>,
     requests: mpsc::UnboundedReceiver<Request>,
 }
 
@@ -74,6 +99,7 @@ impl MockCluster {
             ..Default::default()
         };
         let shard_map = Arc::<Mutex<ShardMap>>::default();
+        let log = Arc::<Mutex<MockLog>>::default();
         let (request_sender, requests) = mpsc::unbounded_channel();
         for node in config.clone().list_nodes() {
             let mut listener = Listener::bind(&config, node.id).await.unwrap();
@@ -82,7 +108,8 @@ impl MockCluster {
                 NodeId::LogReplica(_) => config.log_replicas[0].address = address,
                 NodeId::PageServer(id) => config.page_servers[id.0 as usize].address = address,
             }
-            let (shard_map, request_sender) = (shard_map.clone(), request_sender.clone());
+            let (shard_map, log, request_sender) =
+                (shard_map.clone(), log.clone(), request_sender.clone());
             tokio::spawn(async move {
                 loop {
                     let incoming = listener.accept().await;
@@ -93,6 +120,7 @@ impl MockCluster {
                         connection,
                         pressures,
                         shard_map.clone(),
+                        log.clone(),
                         request_sender.clone(),
                     ));
                 }
@@ -103,6 +131,7 @@ impl MockCluster {
         let cluster = Self {
             client: Client::new(&config).unwrap().with_timeout(TIMEOUT),
             shard_map,
+            log,
             requests,
         };
         cluster.move_shard(&[0, 1]);
@@ -116,6 +145,16 @@ impl MockCluster {
             servers.iter().map(|&id| WorkerId { server: ServerId(id), index: 0 }).collect();
         map.version += 1;
         map.version
+    }
+
+    fn count_calls(&self, method: &str) -> usize {
+        self.log.lock().unwrap().called_methods.iter().filter(|called| *called == method).count()
+    }
+
+    async fn change_history_and_wait_for_confirmation(&self, history_id: u32) {
+        let previous_count = self.count_calls(ConfirmAppend::METHOD);
+        self.log.lock().unwrap().history_id = history_id;
+        wait_until(|| self.count_calls(ConfirmAppend::METHOD) > previous_count).await;
     }
 
     /// Runs `future` while `handle_request` stands for every node.
@@ -141,10 +180,18 @@ async fn serve_connection(
     connection: Connection,
     pressures: [u8; 3],
     shard_map: Arc<Mutex<ShardMap>>,
+    log: Arc<Mutex<MockLog>>,
     requests: mpsc::UnboundedSender<Request>,
 ) {
     let Connection { mut reader, sender } = connection;
     while let Ok(frame) = reader.read_frame().await {
+        if let Ok(call) = frame.parse_json::<ControlCall>() {
+            let mut log = log.lock().unwrap();
+            log.called_methods.push(call.method.to_string());
+            if log.ignored_method == Some(&*call.method) {
+                continue;
+            }
+        }
         if let Endpoint::Worker(worker) = endpoint
             && frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == WatchLoad::METHOD)
         {
@@ -154,7 +201,8 @@ async fn serve_connection(
         }
         if frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == GetLogView::METHOD) {
             let epoch = shard_map.lock().unwrap().epoch;
-            let view = LogView { epoch, is_proven: true, ..Default::default() };
+            let history_id = log.lock().unwrap().history_id;
+            let view = LogView { epoch, history_id, is_proven: true, ..Default::default() };
             sender.send(|output| GetLogView::encode_reply(output, frame.request_id, &Ok(view)));
             continue;
         }
@@ -184,6 +232,7 @@ async fn serve_connection(
                     SavedPosition { position: Position(100 * map.epoch.0), epoch: map.epoch };
                 GetSavedPosition::encode_reply(output, id, &Ok(saved))
             }
+            ConfirmAppend::METHOD => ConfirmAppend::encode_reply(output, id, &Ok(())),
             CloseWriter::METHOD => CloseWriter::encode_reply(output, id, &Ok(())),
             _ => OpenWriter::encode_reply(output, id, &Ok(opened)),
         });

@@ -9,6 +9,7 @@ use surgepage_protocol::control::log::Subscribe;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::WHOLE_REQUEST;
 use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::page_changes::PAGE_IDS_DIGEST;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
 use tokio::time::{sleep, timeout};
 
@@ -182,4 +183,21 @@ async fn later_lineage_never_changes_the_origin_of_records_that_were_read() {
         subscription.read_range().await
     };
     assert!(!cluster.run_with(scenario, handle_request).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test]
+async fn page_changes_never_continue_after_a_range_that_cannot_be_decoded() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe_page_changes(Position(0));
+    let handle_request = |request: Request| {
+        let mut frames = accept_subscription(&request, SAVED);
+        let (start, end, shard_set_digest) = (SAVED, SAVED + 1, PAGE_IDS_DIGEST);
+        let header =
+            RecordsHeader { start, end, saved: end, shard_set_digest, ..Default::default() };
+        RecordsFrame { header, entries: &[] }.encode(&mut frames, request.frame.request_id);
+        request.sender.send(|output| output.extend_from_slice(&frames));
+    };
+    let scenario = async { [subscription.read_changes().await, subscription.read_changes().await] };
+    let [first, second] = cluster.run_with(scenario, handle_request).await;
+    assert_eq!(second, Err(first.unwrap_err()));
 }

@@ -1,0 +1,207 @@
+//! Calls that are polled, suspended and dropped in any order.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{LocalBoxFuture, join_all};
+use surgepage_client::{
+    Appended, Client, ClientError, PageId, Position, ServiceError, Transaction, TransactionRun,
+};
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::log::OpenWriter;
+use surgepage_protocol::frame::WHOLE_REQUEST;
+use surgepage_protocol::message::Append;
+use tokio::task::yield_now;
+use tokio::time::{Instant, advance, pause, resume};
+
+use crate::{MockCluster, Request, wait_until};
+
+const CALL_COUNT: u32 = 300;
+
+/// Real time cannot reach it, so only the paused clock ends a call.
+const LONG_TIMEOUT: Duration = Duration::from_secs(10_000);
+
+/// Saves each append in `log` by the index in its first bytes, and states that index as its end.
+fn save_append(log: &Mutex<Vec<u32>>, request: Request) {
+    let Append { sequence, batch, .. } = Append::decode(request.frame.body.clone()).unwrap();
+    let (mut log, index) = (log.lock().unwrap(), u32::from_le_bytes(*batch.first_chunk().unwrap()));
+    if sequence > log.len() as u64 {
+        log.push(index);
+    }
+    let appended = Appended { start: Position(0), end: Position(index.into()) };
+    request.sender.send(|output| appended.encode(output, request.frame.request_id));
+}
+
+/// A few batches take two slots of the window.
+fn create_batch(index: u32) -> Vec<u8> {
+    let mut batch = index.to_le_bytes().to_vec();
+    batch.resize(if index % 97 == 70 { (1 << 20) + 1 } else { 4 }, 0);
+    batch
+}
+
+/// Starts every call in order, and meanwhile polls or drops random earlier ones. Returns the calls
+/// that were not dropped, with their indexes.
+async fn run_random_schedule<'a, T: Clone + 'a>(
+    seed: u64,
+    create_call: impl Fn(u32) -> LocalBoxFuture<'a, T>,
+) -> Vec<(u32, LocalBoxFuture<'a, T>)> {
+    let (mut random, mut calls) = (fastrand::Rng::with_seed(seed), Vec::new());
+    let poll_call = |call: &mut LocalBoxFuture<'a, T>| {
+        let output = call.now_or_never();
+        let is_pending = output.is_none();
+        if let Some(output) = output {
+            *call = futures_util::future::poll_fn(move |_| output.clone().into()).boxed_local();
+        }
+        is_pending
+    };
+    for index in 0..CALL_COUNT {
+        calls.push((index, tokio::task::unconstrained(create_call(index)).boxed_local()));
+        poll_call(&mut calls.last_mut().unwrap().1);
+        for _ in 0..random.usize(..8) {
+            let call_index = random.usize(..calls.len());
+            if poll_call(&mut calls[call_index].1) && calls.len() > 1 && random.usize(..20) == 0 {
+                drop(calls.remove(call_index));
+            }
+        }
+        if random.usize(..60) == 0 {
+            for _ in 0..random.usize(..20) {
+                yield_now().await;
+            }
+        }
+    }
+    calls
+}
+
+#[tokio::test]
+async fn appends_keep_their_order_and_wait_for_no_suspended_call() {
+    for seed in 0..20 {
+        let (mut cluster, log) = (MockCluster::start().await, Mutex::default());
+        let writer = cluster.client.open_writer().await.unwrap();
+        let scenario = async {
+            let append = |index| writer.append(create_batch(index)).boxed_local();
+            let calls = run_random_schedule(seed, append).await;
+            writer.append(create_batch(CALL_COUNT)).await.unwrap();
+            for (index, call) in calls {
+                assert_eq!(call.await.unwrap().end, Position(index.into()), "seed {seed}");
+            }
+        };
+        cluster.run_with(scenario, |request| save_append(&log, request)).await;
+        assert!(log.lock().unwrap().is_sorted_by(|left, right| left < right), "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn submissions_keep_their_order_and_a_dropped_one_saves_nothing() {
+    for seed in 0..20 {
+        let (mut cluster, log) = (MockCluster::start().await, Mutex::default());
+        let writer = cluster.client.open_writer().await.unwrap();
+        let scenario = async {
+            let submit = |index| {
+                writer.submit(create_batch(index), None).map(|result| result.is_ok()).boxed_local()
+            };
+            let (indexes, calls): (Vec<_>, Vec<_>) =
+                run_random_schedule(seed, submit).await.into_iter().unzip();
+            assert!(join_all(calls).await.into_iter().all(|is_queued| is_queued));
+            writer.close_by_reference().await.unwrap();
+            indexes
+        };
+        let expected = cluster.run_with(scenario, |request| save_append(&log, request)).await;
+        assert_eq!(*log.lock().unwrap(), expected, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn transactions_commit_once_and_wait_for_no_suspended_call() {
+    for seed in 0..10 {
+        let (mut cluster, log) = (MockCluster::start().await, Mutex::default());
+        let client = cluster.client.clone();
+        let commit = |index| {
+            let function = move |attempt: Transaction| async move {
+                attempt.add_records(&create_batch(index))
+            };
+            client.run_transaction(function).boxed_local()
+        };
+        let scenario = async {
+            let calls = run_random_schedule(seed, commit).await;
+            commit(CALL_COUNT).await.unwrap();
+            for (index, call) in calls {
+                assert_eq!(call.await.unwrap().position, Position(index.into()), "seed {seed}");
+            }
+        };
+        cluster.run_with(scenario, |request| save_append(&log, request)).await;
+        let mut log = log.into_inner().unwrap();
+        log.sort_unstable();
+        assert!(log.is_sorted_by(|left, right| left < right), "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn close_reports_an_error_that_only_an_intermediate_task_has_seen() {
+    let mut cluster = MockCluster::start().await;
+    let cause = ServiceError::invalid("the batch is malformed");
+    for is_received in [false, true] {
+        let writer = cluster.client.open_writer().await.unwrap();
+        let scenario = async {
+            let outcome = writer.submit(vec![1], None).await.unwrap().wait_for_outcome().await;
+            assert!(!is_received || outcome.receive_result().is_err());
+            drop(outcome);
+            writer.close().await
+        };
+        let refuse_request = |request: Request| request.send_error(WHOLE_REQUEST, cause.clone());
+        assert_eq!(cluster.run_with(scenario, refuse_request).await.is_ok(), is_received);
+    }
+}
+
+async fn prepare_commit(client: &Client) -> impl Future<Output = Result<(), ClientError>> + use<> {
+    let mut run = TransactionRun::new(client);
+    run.start_attempt().await.unwrap().add_records(&[1]).unwrap();
+    async move { run.finish_attempt(true).await.map(drop) }
+}
+
+#[tokio::test]
+async fn commits_wait_for_their_session_concurrently() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.client.with_timeout(LONG_TIMEOUT / 1000);
+    cluster.log.lock().unwrap().ignored_method = Some(OpenWriter::METHOD);
+    let commits = join_all((0..8).map(|_| prepare_commit(&client))).await;
+    pause();
+    let start_time = Instant::now();
+    assert!(
+        join_all(commits).await.iter().all(|result| result.clone().unwrap_err().is_retryable())
+    );
+    assert!(start_time.elapsed() < 2 * client.get_timeout(), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test]
+async fn close_does_not_wait_for_a_suspended_commit_that_opens_the_session() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.client.clone();
+    cluster.log.lock().unwrap().ignored_method = Some(OpenWriter::METHOD);
+    let mut commit = Box::pin(prepare_commit(&client).await);
+    assert!((&mut commit).now_or_never().is_none());
+    wait_until(|| cluster.count_calls(OpenWriter::METHOD) > 0).await;
+    cluster.run_with(client.close_transaction_writer(), drop).await.unwrap();
+}
+
+#[tokio::test]
+async fn wait_for_the_saved_position_counts_against_the_timeout_of_a_read() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.client.with_timeout(LONG_TIMEOUT);
+    client.open_connections().await.unwrap();
+    let start_time = Instant::now();
+    let read = client.read_at_saved_position(|at| client.get_page(PageId::new(1, 0), at));
+    let mut read = Box::pin(read);
+    assert!((&mut read).now_or_never().is_none());
+    pause();
+    advance(LONG_TIMEOUT * 7 / 10).await;
+    resume();
+    tokio::select! {
+        result = &mut read => panic!("no worker has answered, but the read returns {result:?}"),
+        _ = cluster.requests.recv() => {}
+    }
+    pause();
+    advance(LONG_TIMEOUT * 4 / 10).await;
+    assert!(read.await.unwrap_err().is_retryable());
+    assert!(start_time.elapsed() < LONG_TIMEOUT * 3 / 2, "{:?}", start_time.elapsed());
+}

@@ -1,0 +1,32 @@
+# Cancellation, signals and exits in the clients
+
+## Problem
+
+Sixteen bugs had two causes. Order, error delivery and locks depended on when a caller's future was polled. And the bindings ran bytecode or used thread-locals at
+moments at which a handler can raise or a thread is ending.
+
+## Admission to a writer's window
+
+Three properties cannot all hold for a call that waits for the window: it keeps its order, suspending it delays no other call, and cancelling it has sent nothing.
+
+| Call | Gives up | Why |
+|---|---|---|
+| `append`, transactions, and every call of Python and C | A cancelled call may have sent its batch | Their callers already had to assume that. A signal handler can append while the interrupted call is suspended. |
+| Rust's `submit` | A suspended call delays later ones | Programs use it in `select!`, and repeat the batch after a cancellation. |
+
+A fair mutex around the semaphore was rejected: a handler's `append` would wait for the call that it has interrupted.
+
+## Delivery
+
+An error counts as received, and a lease as kept, only in the caller's own frame. In asyncio the future's value is a holder, and the coroutine reads an attribute of it.
+CPython runs signal handlers after a call, but not after an attribute's load, so nothing can intervene before the `return`.
+
+## Bytecode below Rust frames
+
+| Option | Result |
+|---|---|
+| Wrap every native class in Python | Each wrapper adds a point after which a handler discards the result. The event loop's methods and generators would still run below Rust. |
+| Stop other threads in an `atexit` handler | A later handler that joins such a thread would hang. |
+| **Call through a `C-unwind` declaration, with a guard that blocks the thread** | PyO3 does the same for its own acquisitions of the GIL. One function covers every call. |
+
+Named tuples and exceptions are created without bytecode, and with the collector suspended, because Python 3.11 runs finalizers inside allocations.
