@@ -6,11 +6,13 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use tokio::task::AbortHandle;
 
+use crate::interpreter::{call_function, call_method, get_package_item};
 use crate::read_batcher::ReadBatcher;
 
 /// Makes the Python value of a finished call.
@@ -32,12 +34,16 @@ thread_local! {
 /// Returns a new future of the running event loop, and that loop's queue.
 pub fn create_future(py: Python<'_>) -> PyResult<(Bound<'_, PyAny>, Arc<CompletionQueue>)> {
     static GET_RUNNING_LOOP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let event_loop = GET_RUNNING_LOOP.import(py, "asyncio", "get_running_loop")?.call0()?;
+    let import = || {
+        let import_module = get_package_item(py, "_helpers", "import_module")?;
+        call_function(&import_module, ("asyncio",))?.getattr("get_running_loop").map(Bound::unbind)
+    };
+    let event_loop = call_function(GET_RUNNING_LOOP.get_or_try_init(py, import)?.bind(py), ())?;
     let known_queue = QUEUES.with_borrow(|queues| {
         queues.iter().find(|(known, _)| known.is(&event_loop)).map(|(_, queue)| queue.clone())
     });
     let queue = known_queue.map_or_else(|| add_queue(&event_loop), Ok)?;
-    Ok((event_loop.call_method0(intern!(py, "create_future"))?, queue))
+    Ok((call_method(&event_loop, intern!(py, "create_future"), ())?, queue))
 }
 
 fn add_queue(event_loop: &Bound<'_, PyAny>) -> PyResult<Arc<CompletionQueue>> {
@@ -49,13 +55,17 @@ fn add_queue(event_loop: &Bound<'_, PyAny>) -> PyResult<Arc<CompletionQueue>> {
         reader,
         read_batcher: Arc::default(),
     });
-    event_loop.call_method1("add_reader", (queue.reader.as_raw_fd(), Dispatcher(queue.clone())))?;
-    let mut queues = QUEUES.take();
-    queues.retain(|(known, _)| {
-        known
-            .call_method0(py, "is_closed")
-            .is_ok_and(|is_closed| !is_closed.is_truthy(py).unwrap_or(true))
+    let mut queues = Vec::new();
+    let known_queues = QUEUES.with_borrow(|queues| {
+        Vec::from_iter(queues.iter().map(|(known, queue)| (known.clone_ref(py), queue.clone())))
     });
+    for (known, queue) in known_queues {
+        if !call_method(known.bind(py), intern!(py, "is_closed"), ())?.is_truthy()? {
+            queues.push((known, queue));
+        }
+    }
+    let arguments = (queue.reader.as_raw_fd(), Dispatcher(queue.clone()));
+    call_method(event_loop, intern!(py, "add_reader"), arguments)?;
     queues.push((event_loop.clone().unbind(), queue.clone()));
     QUEUES.set(queues);
     Ok(queue)
@@ -76,13 +86,34 @@ impl CompletionQueue {
 /// Gives `future` its result, unless it is cancelled.
 pub fn complete_future(future: &Bound<'_, PyAny>, outcome: Outcome) -> PyResult<()> {
     let py = future.py();
-    if !future.call_method0(intern!(py, "done"))?.is_truthy()? {
+    if !call_method(future, intern!(py, "done"), ())?.is_truthy()? {
         match outcome(py) {
-            Ok(value) => future.call_method1(intern!(py, "set_result"), (value,))?,
-            Err(error) => future.call_method1(intern!(py, "set_exception"), (error,))?,
+            Ok(value) => call_method(future, intern!(py, "set_result"), (value,))?,
+            Err(error) => call_method(future, intern!(py, "set_exception"), (error,))?,
         };
     }
     Ok(())
+}
+
+/// A result that counts as received only once its task reads it. A task can be cancelled after its
+/// future has completed.
+#[pyclass(frozen)]
+pub struct Delivery(Mutex<Option<Outcome>>);
+
+impl Delivery {
+    pub fn new(outcome: Outcome) -> Self {
+        Self(Some(outcome).into())
+    }
+}
+
+#[pymethods]
+impl Delivery {
+    /// Python runs signal handlers after a call, but not after it has read an attribute.
+    #[getter]
+    fn get_result(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let outcome = self.0.lock().expect("no holder panics").take();
+        outcome.ok_or_else(|| PyRuntimeError::new_err("the result was already read"))?(py)
+    }
 }
 
 /// The event loop calls it when the queue's socket is readable.

@@ -1,26 +1,37 @@
 //! Building native records, and reading slotted pages.
 
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyMemoryView};
 use surgepage_client::native::{Operation, encode_record, slotted};
-use surgepage_client::{PAGE_SIZE, PageId};
+use surgepage_client::{Client, PAGE_SIZE, PageId};
 
-use crate::error::create_error;
+use crate::error::{convert_error, create_error};
+use crate::interpreter::{call_function, list_items};
 
 pub type PageTuple = (u128, u32);
 type BatchRef<'py> = PyRefMut<'py, Batch>;
 
 #[pyclass(module = "surgepage", subclass)]
 pub struct Batch {
-    pub bytes: Vec<u8>,
+    bytes: Vec<u8>,
+    has_native_operations: bool,
+}
+
+impl Batch {
+    /// Returns the records, unless the cluster of `client` would misread them.
+    pub fn get_records(&self, client: &Client) -> PyResult<&[u8]> {
+        if self.has_native_operations {
+            client.check_native_format().map_err(convert_error)?;
+        }
+        Ok(&self.bytes)
+    }
 }
 
 #[pymethods]
 impl Batch {
     #[new]
     fn new() -> Self {
-        Self { bytes: Vec::new() }
+        Self { bytes: Vec::new(), has_native_operations: false }
     }
 
     fn write<'py>(
@@ -74,6 +85,14 @@ impl Batch {
         push_record(batch, (file, block_count), Operation::Truncate)
     }
 
+    fn add_records<'py>(
+        mut batch: PyRefMut<'py, Self>,
+        records: &Bound<'_, PyAny>,
+    ) -> PyResult<BatchRef<'py>> {
+        batch.bytes.extend_from_slice(convert_buffer(records)?.as_bytes());
+        Ok(batch)
+    }
+
     fn __len__(&self) -> usize {
         self.bytes.len()
     }
@@ -90,18 +109,13 @@ fn push_record<'py>(
 ) -> PyResult<BatchRef<'py>> {
     encode_record(&mut batch.bytes, PageId::new(file, block), operation)
         .map_err(|error| create_error("InvalidRequestError", error.reason))?;
+    batch.has_native_operations = true;
     Ok(batch)
 }
 
 pub fn convert_page_ids(page_ids: &Bound<'_, PyAny>) -> PyResult<Vec<PageId>> {
     let convert_item = |(file, block): PageTuple| PageId::new(file, block);
-    page_ids.try_iter()?.map(|item| item?.extract().map(convert_item)).collect()
-}
-
-/// Returns a `surgepage.PageId`.
-pub fn create_page_id(py: Python<'_>, page_id: PageId) -> PyResult<Bound<'_, PyAny>> {
-    static CLASS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    CLASS.import(py, "surgepage._types", "PageId")?.call1((page_id.file.0, page_id.block))
+    list_items(page_ids)?.iter().map(|item| item.extract().map(convert_item)).collect()
 }
 
 /// Returns the memory of any bytes-like `object`. PyO3's own conversion would instead take one byte
@@ -109,7 +123,10 @@ pub fn create_page_id(py: Python<'_>, page_id: PageId) -> PyResult<Bound<'_, PyA
 pub fn convert_buffer<'py>(object: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
     match object.cast::<PyBytes>() {
         Ok(bytes) => Ok(bytes.clone()),
-        Err(_) => Ok(PyMemoryView::from(object)?.call_method0("tobytes")?.cast_into()?),
+        Err(_) => {
+            let view = call_function(&object.py().get_type::<PyMemoryView>(), (object,))?;
+            Ok(view.call_method0("tobytes")?.cast_into()?)
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use surgepage_client::{ClientError, ClusterConfig, FileId, LeaseId, PageId, Posi
 
 use crate::batch::{PageTuple, convert_page_ids};
 use crate::error::create_error;
+use crate::interpreter::{call_function, get_package_item};
 use crate::runtime::{Call, Executor, ProcessLocal, convert_seconds};
 use crate::subscription::{Source, Subscription};
 use crate::transaction::TransactionRun;
@@ -23,13 +24,19 @@ pub struct Client {
     has_cache: bool,
 }
 
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.clients.drop_detached();
+    }
+}
+
 #[pymethods]
 impl Client {
     #[new]
     #[pyo3(signature = (cluster, *, credential = None, timeout = 10.0, cache_size = 0))]
     fn new(
         py: Python<'_>,
-        cluster: PathBuf,
+        cluster: &Bound<'_, PyAny>,
         credential: Option<&str>,
         timeout: f64,
         cache_size: usize,
@@ -46,7 +53,7 @@ impl Client {
     /// Creates a client whose calls return futures, for `surgepage.aio`.
     #[staticmethod]
     fn _create_for_asyncio(
-        cluster: PathBuf,
+        cluster: &Bound<'_, PyAny>,
         credential: Option<&str>,
         timeout: f64,
         cache_size: usize,
@@ -142,8 +149,8 @@ impl Client {
         this: &Bound<'py, Self>,
         function: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let module = this.py().import("surgepage._transaction")?;
-        module.call_method1("run_attempts", (this.get()._begin_transaction()?, function))
+        let run_attempts = get_package_item(this.py(), "_transaction", "run_attempts")?;
+        call_function(&run_attempts, (this.get()._begin_transaction()?, function))
     }
 
     fn _begin_transaction(&self) -> PyResult<TransactionRun> {
@@ -168,8 +175,8 @@ impl Client {
         let duration = convert_seconds("duration", duration)?;
         // This runtime releases the lease of an interrupted call without waiting for another call.
         let (client, executor) = self.get_background_client()?;
-        let call = async move { Ok(client.acquire_lease(Position(position), duration).await?.0) };
-        executor.run_call(py, call)
+        let call = async move { client.acquire_guarded_lease(Position(position), duration).await };
+        executor.run_and_deliver(py, call, |py, lease| lease.into_id().0.into_py_any(py))
     }
 
     fn renew_lease(
@@ -207,12 +214,14 @@ impl Client {
 
 impl Client {
     fn create(
-        cluster: PathBuf,
+        cluster: &Bound<'_, PyAny>,
         credential: Option<&str>,
         timeout: f64,
         cache_size: usize,
         is_asyncio: bool,
     ) -> PyResult<Self> {
+        let convert_path = get_package_item(cluster.py(), "_helpers", "convert_path")?;
+        let cluster: PathBuf = call_function(&convert_path, (cluster,))?.extract()?;
         let mut config =
             ClusterConfig::load(&cluster).map_err(|error| create_error("ConfigError", error))?;
         if let Some(name) = credential {
@@ -262,5 +271,6 @@ async fn read_at<T, Read: Future<Output = Result<T, ClientError>>>(
 }
 
 fn convert_json(py: Python<'_>, value: serde_json::Value) -> PyResult<Py<PyAny>> {
-    Ok(py.import("json")?.call_method1("loads", (value.to_string(),))?.unbind())
+    let parse_json = get_package_item(py, "_helpers", "parse_json")?;
+    Ok(call_function(&parse_json, (value.to_string(),))?.unbind())
 }

@@ -3,13 +3,13 @@
 use pyo3::prelude::*;
 use surgepage_client::{ClientError, ErrorKind};
 
-use crate::batch::create_page_id;
+use crate::interpreter::{NamedTupleClass, get_package_item, suspend_collection};
 
 pub fn create_error(class_name: &str, message: impl ToString) -> PyErr {
     Python::attach(|py| {
-        let module = py.import("surgepage.errors");
-        let exception =
-            module.and_then(|module| module.call_method1(class_name, (message.to_string(),)));
+        let class = get_package_item(py, "errors", class_name);
+        // The classes define no constructor, so this runs no bytecode.
+        let exception = suspend_collection(py, || class?.call1((message.to_string(),)));
         exception.map_or_else(|error| error, PyErr::from_value)
     })
 }
@@ -24,7 +24,9 @@ pub fn convert_error(error: ClientError) -> PyErr {
             ErrorKind::TooOld => "oldest_readable",
             ErrorKind::PositionMismatch => "log_end",
             ErrorKind::Conflict => {
-                let pages = error.get_conflict_pages().iter().map(|id| create_page_id(py, *id));
+                let class = NamedTupleClass::new(py, "PageId")?;
+                let pages = (error.get_conflict_pages().iter())
+                    .map(|id| class.create_tuple((id.file.0, id.block)));
                 value.setattr("pages", pages.collect::<PyResult<Vec<_>>>()?)?;
                 "position"
             }
@@ -32,5 +34,5 @@ pub fn convert_error(error: ClientError) -> PyErr {
         };
         value.setattr(position_name, position.map(|position| position.0))
     };
-    Python::attach(add_attributes).err().unwrap_or(exception)
+    Python::attach(|py| suspend_collection(py, || add_attributes(py))).err().unwrap_or(exception)
 }

@@ -4,6 +4,7 @@ mod asyncio;
 mod batch;
 mod client;
 mod error;
+mod interpreter;
 mod read_batcher;
 mod runtime;
 mod subscription;
@@ -12,6 +13,8 @@ mod writer;
 
 #[pyo3::pymodule]
 mod _native {
+    use pyo3::prelude::*;
+
     #[pymodule_export]
     use crate::batch::{Batch, list_entries};
     #[pymodule_export]
@@ -23,4 +26,9 @@ mod _native {
 
     #[pymodule_export]
     const PAGE_SIZE: usize = surgepage_client::PAGE_SIZE;
+
+    #[pymodule_init]
+    fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        crate::interpreter::store_package(module.py())
+    }
 }

@@ -11,6 +11,8 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use tokio::runtime::Handle;
 
+use crate::interpreter::call_method;
+
 /// A group of this size starts at once, so that the runtime and the event loop work in parallel.
 const MAX_GROUP_READS: usize = 16;
 
@@ -49,8 +51,13 @@ impl ReadBatcher {
             self.start_reads();
         } else if read_count == 1 {
             let py = future.py();
-            let event_loop = future.call_method0(intern!(py, "get_loop"))?;
-            event_loop.call_method1(intern!(py, "call_soon"), (GroupStarter(self.clone()),))?;
+            let starter = GroupStarter(self.clone());
+            call_method(future, intern!(py, "get_loop"), ())
+                .and_then(|event_loop| {
+                    call_method(&event_loop, intern!(py, "call_soon"), (starter,))
+                })
+                // Later reads would join a group that nothing starts.
+                .inspect_err(|_| self.start_reads())?;
         }
         Ok(())
     }

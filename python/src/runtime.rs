@@ -11,8 +11,9 @@ use pyo3::{IntoPyObjectExt, intern};
 use surgepage_client::ClientError;
 use tokio::runtime::Runtime;
 
-use crate::asyncio::{Canceller, Outcome, complete_future, create_future};
+use crate::asyncio::{Canceller, Delivery, Outcome, complete_future, create_future};
 use crate::error::convert_error;
+use crate::interpreter::{call_method, check_signals};
 
 /// How often a waiting call lets Python handle signals such as Ctrl-C.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,6 +37,17 @@ impl<T> ProcessLocal<T> {
         self.value.as_ref().filter(|_| self.process_id == std::process::id()).ok_or_else(|| {
             PyRuntimeError::new_err("a client cannot be used after fork; create one in the child")
         })
+    }
+
+    /// Drops the value without the GIL, for a destructor that may wait.
+    pub fn drop_detached(&mut self)
+    where
+        T: Send,
+    {
+        if self.get().is_ok() {
+            let value = self.value.take();
+            Python::try_attach(|py| py.detach(|| drop(value)));
+        }
     }
 }
 
@@ -93,9 +105,28 @@ impl Executor {
             let target = future.clone().unbind();
             let task = async move { queue.push_outcome(target, create_outcome(call.await)) };
             let canceller = Canceller(self.runtime.spawn(task).abort_handle());
-            future.call_method1(intern!(py, "add_done_callback"), (canceller,))?;
+            call_method(&future, intern!(py, "add_done_callback"), (canceller,))?;
         }
         Ok(future.unbind())
+    }
+
+    /// Like [`Self::run_and_convert`], but `receive` runs only if the caller gets its result, and not
+    /// for a cancelled task. An `asyncio.Future` has a [`Delivery`] in place of that result.
+    pub fn run_and_deliver<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        call: impl Call<T>,
+        receive: impl FnOnce(Python<'_>, T) -> PyResult<Py<PyAny>> + Send + 'static,
+    ) -> PyResult<Py<PyAny>> {
+        if !self.is_asyncio {
+            let value = self.wait_for(py, call)?;
+            // A handler that raised just after the return would discard the result.
+            check_signals(py)?;
+            return receive(py, value);
+        }
+        self.run_and_convert(py, call, |py, value| {
+            Delivery::new(Box::new(|py| receive(py, value))).into_py_any(py)
+        })
     }
 
     /// Like [`Self::run_call`], for a call that has no effect and a timeout. It costs the event loop
@@ -130,6 +161,16 @@ impl Executor {
         py: Python<'_>,
         future: impl Future<Output = Result<T, ClientError>> + Send,
     ) -> PyResult<T> {
+        self.wait_with_check(py, future, || Ok(()))
+    }
+
+    /// Like [`Self::wait_for`], but an error of the periodic `check` also cancels `future`.
+    pub fn wait_with_check<T: Send>(
+        &self,
+        py: Python<'_>,
+        future: impl Future<Output = Result<T, ClientError>> + Send,
+        check: impl Fn() -> PyResult<()>,
+    ) -> PyResult<T> {
         let mut future = pin!(future);
         // A call that need not wait, such as most submissions, keeps the GIL and sets no timer.
         if let Poll::Ready(result) = self.poll_once(future.as_mut()) {
@@ -139,24 +180,9 @@ impl Executor {
             let step = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
             match py.detach(|| self.runtime.block_on(step)) {
                 Ok(result) => return result.map_err(convert_error),
-                Err(_) => py.check_signals().and_then(|()| check_event_loop(py))?,
+                Err(_) => check_signals(py).and_then(|()| check())?,
             }
         }
-    }
-}
-
-/// Fails in a thread of `asyncio.to_thread` whose event loop has ended. No caller can receive the
-/// result, and `asyncio.run` waits for that thread. Python has no public way to detect this.
-fn check_event_loop(py: Python<'_>) -> PyResult<()> {
-    let thread = py.import("threading")?.call_method0("current_thread")?;
-    let has_loop_ended = || -> PyResult<bool> {
-        let executor = thread.getattr("_args")?.get_item(0)?.call0()?;
-        Ok(executor.getattr("_thread_name_prefix")?.eq("asyncio")?
-            && executor.getattr("_shutdown")?.is_truthy()?)
-    };
-    match has_loop_ended() {
-        Ok(true) => Err(PyRuntimeError::new_err("the event loop of this thread has ended")),
-        _ => Ok(()),
     }
 }
 

@@ -7,7 +7,9 @@ use pyo3::prelude::*;
 use surgepage_client::{ClientError, PageChangeSubscription, PageChanges, SavedBatch};
 use tokio::sync::watch;
 
-use crate::batch::create_page_id;
+use crate::interpreter::{
+    NamedTupleClass, call_function, check_signals, get_package_item, suspend_collection,
+};
 use crate::runtime::{Executor, ProcessLocal};
 use crate::writer::Appended;
 
@@ -19,6 +21,7 @@ pub enum Source {
 enum Item {
     Batch(SavedBatch),
     PageChanges(PageChanges),
+    Converted(Py<PyAny>),
 }
 
 impl Source {
@@ -75,10 +78,11 @@ impl Subscription {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
-        while self._wait_for_item(py)?.is_truthy(py)? {
-            // A handler that raised just after the return would discard the item.
-            py.check_signals()?;
-            if let Some(item) = self._take_item(py)? {
+        let (reader, executor) = self.0.get()?;
+        let check_event_loop =
+            || call_function(&get_package_item(py, "_helpers", "check_event_loop")?, ()).map(drop);
+        while executor.wait_with_check(py, reader.clone().wait_for_item(), check_event_loop)? {
+            if let Some(item) = self.take_item(py)? {
                 return Ok(Some(item));
             }
         }
@@ -90,16 +94,18 @@ impl Subscription {
         executor.run_call(py, reader.clone().wait_for_item())
     }
 
-    /// Returns `None` if another caller has taken the item.
-    fn _take_item(&self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
-        let item = self.0.get()?.0.lock_next_item().take();
-        item.map(|item| match item {
-            Item::Batch(SavedBatch { start, end, records }) => {
-                (Appended { start: start.0, end: end.0 }, records).into_py_any(py)
-            }
-            Item::PageChanges(changes) => convert_changes(py, changes),
-        })
-        .transpose()
+    /// Removes the next item, or returns `None` if another caller has. It is an attribute because
+    /// Python runs signal handlers after a call, but not after it has read an attribute.
+    #[getter(_taken_item)]
+    fn take_item(&self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
+        let reader = &self.0.get()?.0;
+        if let Some(item) = &mut *reader.lock_next_item() {
+            *item = Item::Converted(suspend_collection(py, || item.convert(py))?);
+        }
+        // A handler that raised just after the return would discard the item.
+        check_signals(py)?;
+        let item = reader.lock_next_item().take_if(|item| matches!(item, Item::Converted(_)));
+        item.map(|item| item.convert(py)).transpose()
     }
 
     fn close(&self) -> PyResult<()> {
@@ -121,16 +127,30 @@ impl Subscription {
     }
 }
 
-fn convert_changes(py: Python<'_>, changes: PageChanges) -> PyResult<Py<PyAny>> {
-    let module = py.import("surgepage._types")?;
-    let pages =
-        changes.pages.iter().map(|(id, position)| Ok((create_page_id(py, *id)?, position.0)));
+impl Item {
+    /// It runs no bytecode, and so keeps the GIL.
+    fn convert(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        match self {
+            Self::Batch(SavedBatch { start, end, records }) => {
+                (Appended { start: start.0, end: end.0 }, &records[..]).into_py_any(py)
+            }
+            Self::PageChanges(changes) => convert_changes(py, changes),
+            Self::Converted(object) => Ok(object.clone_ref(py)),
+        }
+    }
+}
+
+fn convert_changes(py: Python<'_>, changes: &PageChanges) -> PyResult<Py<PyAny>> {
+    let page_class = NamedTupleClass::new(py, "PageId")?;
+    let truncation_class = NamedTupleClass::new(py, "Truncation")?;
+    let pages = (changes.pages.iter())
+        .map(|(id, position)| Ok((page_class.create_tuple((id.file.0, id.block))?, position.0)));
     let truncations = changes.truncations.iter().map(|(truncation, position)| {
         let fields = (truncation.first_file.0, truncation.last_file.0, truncation.block_count);
-        Ok((module.call_method1("Truncation", fields)?, position.0))
+        Ok((truncation_class.create_tuple(fields)?, position.0))
     });
     let pages = pages.collect::<PyResult<Vec<_>>>()?;
     let truncations = truncations.collect::<PyResult<Vec<_>>>()?;
     let fields = (changes.start.0, changes.end.0, pages, truncations);
-    Ok(module.call_method1("PageChanges", fields)?.unbind())
+    Ok(NamedTupleClass::new(py, "PageChanges")?.create_tuple(fields)?.unbind())
 }

@@ -30,8 +30,7 @@ impl TransactionRun {
         let (run, executor) = this.get().0.get()?.clone();
         let start = async move { run.lock().await.start_attempt().await };
         executor.run_and_convert(py, start, |py, transaction| {
-            let position = transaction.get_position().0;
-            Attempt { run: this, transaction, position, added_bytes: 0.into() }.into_py_any(py)
+            Attempt { run: this, transaction, added_bytes: 0.into() }.into_py_any(py)
         })
     }
 }
@@ -41,15 +40,14 @@ impl TransactionRun {
 pub struct Attempt {
     run: Py<TransactionRun>,
     transaction: Transaction,
-    #[pyo3(get)]
-    position: u64,
     /// How much of the batch `transaction` has.
     added_bytes: AtomicUsize,
 }
 
 impl Attempt {
     fn add_new_records(&self, batch: &Bound<'_, Batch>) -> PyResult<&(SharedRun, Executor)> {
-        let bytes = &batch.try_borrow()?.bytes;
+        let batch = batch.try_borrow()?;
+        let bytes = batch.get_records(self.transaction.get_client())?;
         let start = self.added_bytes.swap(bytes.len(), Relaxed);
         self.transaction.add_records(&bytes[start..]).map_err(convert_error)?;
         self.run.get().0.get()
@@ -58,6 +56,10 @@ impl Attempt {
 
 #[pymethods]
 impl Attempt {
+    fn get_position(&self) -> u64 {
+        self.transaction.get_position().0
+    }
+
     fn get_page(&self, batch: &Bound<'_, Batch>, page_id: PageTuple) -> PyResult<Py<PyAny>> {
         let (transaction, page_id) = (self.transaction.clone(), PageId::new(page_id.0, page_id.1));
         let read = async move { transaction.get_page(page_id).await };
@@ -76,10 +78,13 @@ impl Attempt {
         unchecked_pages: &Bound<'_, PyAny>,
         should_commit: bool,
     ) -> PyResult<Py<PyAny>> {
-        for page_id in convert_page_ids(unchecked_pages)? {
-            self.transaction.add_unchecked_page(page_id).map_err(convert_error)?;
+        if should_commit {
+            for page_id in convert_page_ids(unchecked_pages)? {
+                self.transaction.add_unchecked_page(page_id).map_err(convert_error)?;
+            }
+            self.add_new_records(batch)?;
         }
-        let (run, executor) = self.add_new_records(batch)?.clone();
+        let (run, executor) = self.run.get().0.get()?.clone();
         executor.run_call(batch.py(), async move {
             Ok(run.lock().await.finish_attempt(should_commit).await?.map(|position| position.0))
         })

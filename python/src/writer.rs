@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{FutureExt, Shared};
-use pyo3::IntoPyObjectExt;
+use futures_util::future::{BoxFuture, FutureExt, Shared};
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
-use surgepage_client::{AppendCondition, ClientError, Position};
+use pyo3::types::{PyString, PyTuple};
+use pyo3::{IntoPyObjectExt, intern};
+use surgepage_client::{AppendCondition, AppendOutcome, ClientError, Position};
 
 use crate::batch::{Batch, convert_buffer, convert_page_ids};
 use crate::error::{convert_error, create_error};
+use crate::interpreter::{call_function, call_method};
 use crate::runtime::{Call, Executor, ProcessLocal, convert_seconds};
 
 #[pyclass(module = "surgepage", frozen)]
@@ -35,8 +36,9 @@ impl Writer {
         unchanged_since: Option<u64>,
         page_lists: [Option<&Bound<'_, PyAny>>; 2],
     ) -> PyResult<impl Call<surgepage_client::PendingAppend> + use<>> {
+        let writer = self.state.get()?.0.clone();
         let bytes = match batch.cast::<Batch>() {
-            Ok(batch) => batch.try_borrow()?.bytes.clone(),
+            Ok(batch) => batch.try_borrow()?.get_records(writer.get_client())?.to_vec(),
             Err(_) => convert_buffer(batch)?.as_bytes().to_vec(),
         };
         let [read_pages, unchecked_pages] =
@@ -51,8 +53,9 @@ impl Writer {
             read_pages,
             unchecked_pages,
         });
-        let writer = self.state.get()?.0.clone();
-        Ok(async move { writer.submit_if(bytes, expected_start.map(Position), condition).await })
+        Ok(
+            async move { writer.enqueue_batch(bytes, expected_start.map(Position), condition).await },
+        )
     }
 }
 
@@ -72,7 +75,9 @@ impl Writer {
     ) -> PyResult<Py<PyAny>> {
         let page_lists = [read_pages, unchecked_pages];
         let submit = self.prepare_submission(batch, expected_start, unchanged_since, page_lists)?;
-        self.state.get()?.1.run_call(batch.py(), async { submit.await?.await.map(Appended::from) })
+        let append = async { Ok(submit.await?.wait_for_outcome().await) };
+        (self.state.get()?.1)
+            .run_and_deliver(batch.py(), append, |py, outcome| receive_outcome(py, &outcome))
     }
 
     #[pyo3(signature = (
@@ -92,7 +97,8 @@ impl Writer {
         let owner = writer.clone_ref(batch.py());
         this.state.get()?.1.run_and_convert(batch.py(), submit, move |py, pending| {
             let executor = owner.get().state.get()?.1.clone();
-            PendingAppend { state: ProcessLocal::new((pending.shared(), executor)) }.into_py_any(py)
+            let outcome = pending.wait_for_outcome().map(Arc::new).boxed().shared();
+            PendingAppend { state: ProcessLocal::new((outcome, executor)) }.into_py_any(py)
         })
     }
 
@@ -111,26 +117,28 @@ impl Writer {
         let exception = exception_info.get_item(1).ok().map(Bound::unbind);
         let close = async move { Ok(writer.close_by_reference().await) };
         executor.run_and_convert(exception_info.py(), close, |py, result| {
-            match (result, exception) {
-                // The caller's handler for a refusal that leaves the block must still see that refusal.
-                (Err(ClientError::Aborted { cause }), Some(exception))
-                    if exception.to_string() == cause.to_string() =>
-                {
-                    exception.call_method1(
-                        py,
-                        "add_note",
-                        ("The writer's later batches were aborted.",),
-                    )
-                }
-                (result, _) => result.map(|()| py.None()).map_err(convert_error),
+            // The caller's handler for a refusal that leaves the block must still see that refusal.
+            if let (Err(ClientError::Aborted { cause }), Some(exception)) = (&result, exception)
+                && call_function(&py.get_type::<PyString>(), (&exception,))?.eq(cause.to_string())?
+            {
+                let note = ("The writer's later batches were aborted.",);
+                return call_method(exception.bind(py), intern!(py, "add_note"), note)
+                    .map(Bound::unbind);
             }
+            result.map(|()| py.None()).map_err(convert_error)
         })
     }
 }
 
+fn receive_outcome(py: Python<'_>, outcome: &AppendOutcome) -> PyResult<Py<PyAny>> {
+    Appended::from(outcome.receive_result().map_err(convert_error)?).into_py_any(py)
+}
+
+type SharedOutcome = Shared<BoxFuture<'static, Arc<AppendOutcome>>>;
+
 #[pyclass(module = "surgepage", frozen)]
 pub struct PendingAppend {
-    state: ProcessLocal<(Shared<surgepage_client::PendingAppend>, Executor)>,
+    state: ProcessLocal<(SharedOutcome, Executor)>,
 }
 
 #[pymethods]
@@ -140,12 +148,12 @@ impl PendingAppend {
         let timeout =
             timeout.map_or(Ok(Duration::MAX), |seconds| convert_seconds("timeout", seconds))?;
         let (pending, executor) = self.state.get()?.clone();
-        let wait = async move { tokio::time::timeout(timeout, pending).await.ok().transpose() };
-        executor.run_and_convert(py, wait, move |py, appended| {
-            let appended = appended.ok_or_else(|| {
+        let wait = async move { Ok(tokio::time::timeout(timeout, pending).await) };
+        executor.run_and_deliver(py, wait, move |py, outcome| {
+            let outcome = outcome.map_err(|_| {
                 PyTimeoutError::new_err(format!("the batch is still in flight after {timeout:?}"))
             })?;
-            Appended::from(appended).into_py_any(py)
+            receive_outcome(py, &outcome)
         })
     }
 }

@@ -10,7 +10,7 @@ for asyncio.
     page = client.get_page(page_id, appended.end)
 """
 
-from surgepage import aio, errors
+from surgepage import _helpers, aio, errors  # noqa: F401
 from surgepage._native import (
     PAGE_SIZE,
     Appended,

@@ -192,7 +192,10 @@ class Appended:
 
 @disjoint_base
 class Batch:
-    """Native records that are saved together. Each method adds one and returns the batch."""
+    """Records that are saved together. Each method adds to the batch and returns it.
+
+    All but `add_records` add a native record, which a cluster of another format refuses.
+    """
 
     def __new__(cls) -> Self: ...
     def write(self, page_id: tuple[int, int], offset: int, data: Buffer) -> Self:
@@ -214,6 +217,9 @@ class Batch:
 
     def truncate(self, file: int, block_count: int) -> Self:
         """Remove every page of `file` after the first `block_count`."""
+
+    def add_records(self, records: Buffer) -> Self:
+        """Add whole records that are already encoded, as in a custom format."""
 
     def __len__(self) -> int:
         """Return the encoded size in bytes."""

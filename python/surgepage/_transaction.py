@@ -12,8 +12,6 @@ Result = TypeVar("Result")
 class BaseTransaction(Batch):
     """One attempt of a transaction. The methods of `Batch` add the records to commit."""
 
-    position: int
-    """The position of the snapshot."""
     conflict_count: int
     """How many attempts have preceded this one."""
     commit_position: int | None
@@ -22,10 +20,15 @@ class BaseTransaction(Batch):
     """Add the written pages whose operations commute. They are checked only if they are read."""
     _attempt: Any
 
+    @property
+    def position(self) -> int:
+        """The position of the snapshot, at which the client can read file sizes and versions."""
+        return cast("int", self._attempt.get_position())
+
     @classmethod
     def _create(cls, attempt: Any, conflict_count: int) -> Self:  # noqa: ANN401
         transaction = cls()
-        transaction._attempt, transaction.position = attempt, attempt.position
+        transaction._attempt = attempt
         transaction.conflict_count, transaction.commit_position = conflict_count, None
         transaction.unchecked_pages = set()
         return transaction

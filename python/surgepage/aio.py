@@ -56,7 +56,7 @@ class Subscription(_Wrapper, Generic[_Item]):
 
     async def __anext__(self) -> _Item:
         while await self._native._wait_for_item():
-            if (item := self._native._take_item()) is not None:
+            if (item := self._native._taken_item) is not None:
                 return item
         raise StopAsyncIteration
 
@@ -74,11 +74,11 @@ class PendingAppend(_Wrapper):
     """A submitted batch."""
 
     async def wait(self, timeout: float | None = None) -> Appended:
-        return await self._native.wait(timeout)
+        return (await self._native.wait(timeout)).result
 
 
 class Writer(_Wrapper):
-    """A session that saves batches atomically, exactly once and in the order of submission."""
+    """A session that saves batches atomically, exactly once and in the order of its calls."""
 
     @property
     def initial_log_end(self) -> int:
@@ -93,13 +93,14 @@ class Writer(_Wrapper):
         read_pages: _PageIds | None = None,
         unchecked_pages: _PageIds | None = None,
     ) -> Appended:
-        return await self._native.append(
+        delivery = await self._native.append(
             batch,
             expected_start=expected_start,
             unchanged_since=unchanged_since,
             read_pages=read_pages,
             unchecked_pages=unchecked_pages,
         )
+        return delivery.result
 
     async def submit(
         self,
@@ -192,7 +193,7 @@ class Client(_Wrapper):
                     return result
 
     async def acquire_lease(self, position: int, duration: float) -> int:
-        return await self._native.acquire_lease(position, duration)
+        return (await self._native.acquire_lease(position, duration)).result
 
     async def renew_lease(self, lease: int, position: int, duration: float) -> int:
         return await self._native.renew_lease(lease, position, duration)

@@ -1,14 +1,19 @@
 """Closing a writer whose batches have failed or are still in flight."""
 
+import asyncio
+import operator
 import os
 import signal
+import threading
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
 
-from surgepage import Batch, Client, PageId, errors
+from surgepage import Batch, Client, PageId, Transaction, errors
 
 BATCH = Batch().write(PageId(file=2**101, block=0), 0, b"x")
 WINDOW_BATCH_COUNT = 64
@@ -67,3 +72,46 @@ def test_signal_handler_closes_during_submit(cluster_file: Path, client: Client)
     finally:
         signal.signal(signal.SIGALRM, previous_handler)
     assert len({pending.wait(0) for pending in pending_appends}) == WINDOW_BATCH_COUNT
+
+
+def test_waiting_commit_ignores_its_thread(cluster_file: Path, client: Client) -> None:
+    """The thread's first argument is callable, or is the executor of a loop that drains it."""
+    call_count, has_paused = 0, threading.Event()
+
+    def write_page(transaction: Transaction) -> None:
+        nonlocal call_count
+        call_count += transaction.conflict_count == 0
+        signal_replicas(cluster_file, signal.SIGSTOP)
+        threading.Timer(1, signal_replicas, [cluster_file, signal.SIGCONT]).start()
+        has_paused.set()
+        transaction.add_records(bytes(BATCH)).unchecked_pages.add((2**101, 0))
+
+    async def drain_executor() -> None:
+        commit = asyncio.ensure_future(asyncio.to_thread(client.run_transaction, write_page))
+        await asyncio.to_thread(has_paused.wait)
+        await asyncio.get_running_loop().shutdown_default_executor()
+        await commit
+
+    asyncio.run(drain_executor())
+    commit = partial(client.run_transaction, write_page)
+    thread = threading.Thread(target=operator.call, args=[commit])
+    thread.start()
+    thread.join()
+    assert call_count == 2
+
+
+def test_interrupted_commit_advances_without_another_call(cluster_file: Path, client) -> None:
+    page_id = PageId(file=2**102, block=0)
+
+    def write_page(transaction: Transaction) -> None:
+        transaction.write(page_id, 0, b"x").unchecked_pages.add(page_id)
+        pause.enter_context(pause_replicas(cluster_file))
+        signal.setitimer(signal.ITIMER_REAL, 2)
+
+    client.run_transaction(lambda transaction: transaction.add_records(bytes(BATCH)))
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with ExitStack() as pause, pytest.raises(KeyboardInterrupt):
+        client.run_transaction(write_page)
+    other_client, deadline = Client(cluster_file, timeout=60), time.monotonic() + 60
+    while other_client.get_page(page_id) is None:
+        assert time.monotonic() < deadline, "the commit is not saved"

@@ -129,3 +129,18 @@ def test_page_changes_and_cache(cluster_file: Path, page_ids) -> None:
             end = writer.append(Batch().truncate(file, 0)).end
             assert client.get_page(page_ids[0], end) is None
             assert next(changes).truncations == [(Truncation(file, file, 0), end)]
+
+
+def test_cluster_of_another_format_gets_only_encoded_records(cluster_file: Path, page_ids) -> None:
+    # Only the client takes the cluster's format for another one.
+    config_path = cluster_file.with_name("ledger.toml")
+    lines = [line for line in cluster_file.read_text().splitlines() if "record_format" not in line]
+    config_path.write_text("\n".join(['record_format = "ledger"', *lines]))
+    client, batch = Client(config_path, timeout=60), write_pages(page_ids[0])
+    with pytest.raises(errors.InvalidRequestError, match='record_format is "ledger"'):
+        client.run_transaction(lambda transaction: transaction.write(page_ids[0], 0, b"x"))
+    with pytest.raises(errors.InvalidRequestError, match='record_format is "ledger"'):
+        client.open_writer().append(batch)
+    assert Client(cluster_file, timeout=60).get_page(page_ids[0]) is None
+    client.run_transaction(lambda transaction: transaction.add_records(bytes(batch)))
+    assert Client(cluster_file, timeout=60).get_page(page_ids[0]) is not None
