@@ -1,7 +1,8 @@
 /* The C client of surgepage. Build with `pkg-config --cflags --libs surgepage`.
  *
  * Calls block. Threads may share a client or a writer, but no other object. A child of fork must
- * open its own client, and must not use or close those of its parent.
+ * open its own client, and must not use or close those of its parent. Calls also work in
+ * atexit handlers and destructors. They are no cancellation points, and not async-signal-safe.
  *
  * A function that returns surgepage_status sets its output only on SURGEPAGE_OK. An output that is
  * marked optional may be NULL, and so may an array of 0 items and the argument of a function that
@@ -21,7 +22,7 @@ extern "C" {
 
 #define SURGEPAGE_PAGE_SIZE 8192
 
-/* As the position of a read: the end of the saved log. */
+/* As the position of a read, a lease or a subscription: the end of the saved log. */
 #define SURGEPAGE_LATEST UINT64_MAX
 
 /* As a timeout_ms. */
@@ -135,7 +136,8 @@ surgepage_status surgepage_renew_lease(surgepage_client *client, uint64_t lease,
                                        uint64_t duration_ms);
 surgepage_status surgepage_release_lease(surgepage_client *client, uint64_t lease);
 
-/* Batches. Each function adds one native record, as record-format.md specifies. */
+/* Batches. Each function adds one native record, as record-format.md specifies. A batch that has one
+ * is SURGEPAGE_INVALID_REQUEST in a cluster of another format. */
 
 surgepage_batch *surgepage_create_batch(void);
 void surgepage_clear_batch(surgepage_batch *batch);

@@ -1,10 +1,14 @@
-/* Calls every function of surgepage.h, as C or C++. Usage: CLUSTER_FILE */
+/* Calls every function of surgepage.h, as C or C++: in main, in a cancelled thread, in the
+ * destructor of a thread-local and at the exit. Usage: CLUSTER_FILE */
 
 #include <assert.h>
+#include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <surgepage.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #define EXPECT(expected, call)                                                                    \
@@ -13,11 +17,12 @@
         if (status != (expected)) {                                                               \
             fprintf(stderr, "line %d: status %d: %s\n", __LINE__, status,                         \
                     surgepage_get_last_error().message);                                          \
-            exit(1);                                                                              \
+            _exit(1);                                                                             \
         }                                                                                         \
     } while (0)
 #define CHECK(call) EXPECT(SURGEPAGE_OK, call)
 
+static const char *cluster_path;
 static surgepage_client *client;
 static surgepage_writer *writer;
 static surgepage_batch *batch;
@@ -89,6 +94,14 @@ static void test_subscriptions(surgepage_appended appended) {
     assert(changes.page_count == 4 && changes.pages[3].position == appended.end);
     assert(changes.truncation_count == 1 && changes.truncations[0].last_file.low == 5);
     surgepage_close_change_subscription(feed);
+    CHECK(surgepage_subscribe(client, SURGEPAGE_LATEST, &batches));
+    surgepage_batch *other_batch = surgepage_create_batch();
+    CHECK(surgepage_batch_write(other_batch, surgepage_make_page_id(6, 0), 0, "x", 1));
+    CHECK(surgepage_append(writer, other_batch, NULL, &appended));
+    surgepage_free_batch(other_batch);
+    CHECK(surgepage_read_batch(batches, 60000, &saved));
+    assert(saved.end == appended.end);
+    surgepage_close_batch_subscription(batches);
 }
 
 /* Another writer changes the read page during the first attempt. */
@@ -117,16 +130,17 @@ static void test_transactions(void) {
     assert(saved_count == 2);
 }
 
-int main(int argc, char **argv) {
+static void test_all_calls(void) {
+    static uint64_t run_count;
     surgepage_options options = {NULL, 60000, 1 << 20};
     surgepage_cache_statistics statistics;
     uint64_t lease;
-    assert(argc == 2);
+    run_count++;
     for (uint32_t block = 0; block < 2; block++) {
         page_ids[block] = surgepage_make_page_id(5, block);
-        page_ids[block].file.high = (uint64_t)getpid();
+        page_ids[block].file.high = (uint64_t)getpid() << 8 | run_count;
     }
-    CHECK(surgepage_open_client(argv[1], &options, &client));
+    CHECK(surgepage_open_client(cluster_path, &options, &client));
     CHECK(surgepage_open_writer(client, false, &writer));
     batch = surgepage_create_batch();
     test_invalid_arguments();
@@ -134,7 +148,7 @@ int main(int argc, char **argv) {
     test_subscriptions(appended);
     test_transactions();
     CHECK(surgepage_acquire_lease(client, appended.end, 60000, &lease));
-    CHECK(surgepage_renew_lease(client, lease, appended.end, 60000));
+    CHECK(surgepage_renew_lease(client, lease, SURGEPAGE_LATEST, 60000));
     CHECK(surgepage_release_lease(client, lease));
     EXPECT(SURGEPAGE_LEASE_ENDED, surgepage_renew_lease(client, lease, appended.end, 60000));
     CHECK(surgepage_accept_epoch(client));
@@ -143,5 +157,48 @@ int main(int argc, char **argv) {
     surgepage_free_batch(batch);
     CHECK(surgepage_close_writer(writer));
     surgepage_close_client(client);
+}
+
+static void test_calls_at_exit(void) {
+    assert(strstr(surgepage_get_last_error().message, "lease"));
+    test_all_calls();
+}
+
+static void test_calls_in_destructor(void *value) {
+    int previous_state;
+    (void)value;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &previous_state);
+    test_all_calls();
+}
+
+static void *test_calls_in_cancelled_thread(void *key) {
+    pthread_setspecific(*(pthread_key_t *)key, key);
+    pthread_cancel(pthread_self());
+    test_all_calls();
+    pthread_testcancel();
+    return NULL;
+}
+
+static void ignore_signal(int number) { (void)number; }
+
+int main(int argc, char **argv) {
+    struct itimerval timer = {{0, 1000}, {0, 1000}};
+    struct sigaction action;
+    pthread_key_t key;
+    pthread_t thread;
+    void *result;
+    assert(argc == 2);
+    cluster_path = argv[1];
+    /* Without SA_RESTART, each signal interrupts a system call. */
+    memset(&action, 0, sizeof action);
+    action.sa_handler = ignore_signal;
+    sigaction(SIGALRM, &action, NULL);
+    setitimer(ITIMER_REAL, &timer, NULL);
+    test_all_calls();
+    pthread_key_create(&key, test_calls_in_destructor);
+    pthread_create(&thread, NULL, test_calls_in_cancelled_thread, &key);
+    pthread_join(thread, &result);
+    assert(result == PTHREAD_CANCELED);
+    atexit(test_calls_at_exit);
     return 0;
 }

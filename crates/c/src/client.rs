@@ -9,6 +9,7 @@ use surgepage_client::blocking::{BlockingClient, BoundClient};
 use surgepage_client::{Client, ClientError, ClusterConfig, LeaseId, Position};
 
 use crate::error::{CONFIG_ERROR, Error, Status, report_status, require_argument};
+use crate::thread::free_object;
 use crate::types::{Array, CFileId, CPageId, Output, PageBuffer, copy_page, write_optional_output};
 
 #[repr(C)]
@@ -48,6 +49,17 @@ fn run_read<'a, T, Call: Future<Output = Result<T, ClientError>>>(
     }
 }
 
+/// Replaces `SURGEPAGE_LATEST` with the end of the saved log.
+pub fn resolve_position(
+    clients: Option<&BlockingClient>,
+    position: u64,
+) -> Result<Position, Error> {
+    match Position(position) {
+        Position::MAX => run_call(clients, Client::get_saved_position),
+        position => Ok(position),
+    }
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_open_client(
     cluster_path: Option<NonNull<c_char>>,
@@ -78,7 +90,9 @@ extern "C" fn surgepage_open_client(
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn surgepage_close_client(_client: Option<Box<BlockingClient>>) {}
+extern "C" fn surgepage_close_client(client: Option<Box<BlockingClient>>) {
+    free_object(client);
+}
 
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_get_page(
@@ -186,9 +200,10 @@ extern "C" fn surgepage_acquire_lease(
     lease: Output<u64>,
 ) -> Status {
     report_status(|| {
+        let position = resolve_position(client, position)?;
         // This runtime releases the lease of a call that timed out, without waiting for another call.
         let BoundClient { client, runtime } = &require_argument("client", client)?.threaded;
-        let call = client.acquire_lease(Position(position), Duration::from_millis(duration_ms));
+        let call = client.acquire_lease(position, Duration::from_millis(duration_ms));
         require_argument("lease", lease)?.write(runtime.block_on(call)?.0);
         Ok(())
     })
@@ -201,8 +216,9 @@ extern "C" fn surgepage_renew_lease(
     position: u64,
     duration_ms: u64,
 ) -> Status {
-    let (position, duration) = (Position(position), Duration::from_millis(duration_ms));
     report_status(|| {
+        let (position, duration) =
+            (resolve_position(client, position)?, Duration::from_millis(duration_ms));
         run_call(client, |client| client.renew_lease(LeaseId(lease), position, duration)).map(drop)
     })
 }

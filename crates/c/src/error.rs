@@ -2,9 +2,11 @@
 
 use std::cell::RefCell;
 use std::ffi::{CString, c_char, c_int};
+use std::mem::ManuallyDrop;
 
 use surgepage_client::{ClientError, ErrorKind};
 
+use crate::thread::run_protected;
 use crate::types::CPageId;
 
 pub type Status = c_int;
@@ -57,14 +59,34 @@ impl From<ClientError> for Error {
 }
 
 thread_local! {
-    static LAST_ERROR: RefCell<Error> = RefCell::default();
+    /// Without a destructor, it stays usable in `atexit` handlers and in other destructors.
+    static LAST_ERROR: ManuallyDrop<RefCell<Error>> = ManuallyDrop::default();
+    static ERROR_OWNER: ErrorOwner = const { ErrorOwner };
+}
+
+/// Frees the last error when its thread ends. The main thread keeps it for `atexit` handlers.
+struct ErrorOwner;
+
+impl Drop for ErrorOwner {
+    fn drop(&mut self) {
+        // SAFETY: `gettid` has no precondition.
+        if unsafe { libc::gettid() } as u32 != std::process::id() {
+            LAST_ERROR.with(|error| error.take());
+        }
+    }
 }
 
 /// Returns the status of `call`, and keeps its error.
 pub fn report_status(call: impl FnOnce() -> Result<(), Error>) -> Status {
+    report_local_status(|| run_protected(call))
+}
+
+/// Like [`report_status`], but always on the calling thread. `call` must protect its own I/O.
+pub fn report_local_status(call: impl FnOnce() -> Result<(), Error>) -> Status {
     let Err(error) = call() else { return OK };
     let status = error.status;
-    LAST_ERROR.set(error);
+    let _ = ERROR_OWNER.try_with(|_| ());
+    LAST_ERROR.with(|last_error| last_error.replace(error));
     status
 }
 
@@ -84,11 +106,14 @@ struct CError {
 
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_get_last_error() -> CError {
-    LAST_ERROR.with_borrow(|error| CError {
-        status: error.status,
-        message: error.message.as_ptr(),
-        position: error.position,
-        pages: error.pages.as_ptr(),
-        page_count: error.pages.len(),
+    LAST_ERROR.with(|error| {
+        let error = error.borrow();
+        CError {
+            status: error.status,
+            message: error.message.as_ptr(),
+            position: error.position,
+            pages: error.pages.as_ptr(),
+            page_count: error.pages.len(),
+        }
     })
 }

@@ -4,6 +4,7 @@ mod batch;
 mod client;
 mod error;
 mod subscription;
+mod thread;
 mod transaction;
 mod types;
 mod writer;

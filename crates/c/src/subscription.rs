@@ -6,7 +6,9 @@ use surgepage_client::blocking::{BlockingClient, BoundClient};
 use surgepage_client::{Bytes, Client, PageChangeSubscription, Position, Subscription};
 use tokio::runtime::Runtime;
 
+use crate::client::resolve_position;
 use crate::error::{Status, report_status, require_argument};
+use crate::thread::free_object;
 use crate::types::{CFileId, CPageId, Output, wait_with_timeout};
 
 struct Reader<Source, Item> {
@@ -53,13 +55,15 @@ struct PageChanges {
 
 fn open_reader<Source, Item: Default>(
     client: Option<&BlockingClient>,
+    start: u64,
     output: Output<Box<Reader<Source, Item>>>,
-    subscribe: impl FnOnce(&Client) -> Source,
+    subscribe: impl FnOnce(&Client, Position) -> Source,
 ) -> Status {
     report_status(|| {
+        let start = resolve_position(client, start)?;
         let BoundClient { client, runtime } = &require_argument("client", client)?.threaded;
         let (output, _runtime_guard) = (require_argument("subscription", output)?, runtime.enter());
-        let (source, item, runtime) = (subscribe(client), Item::default(), runtime.clone());
+        let (source, item, runtime) = (subscribe(client, start), Item::default(), runtime.clone());
         output.write(Box::new(Reader { source, item, runtime }));
         Ok(())
     })
@@ -71,7 +75,7 @@ extern "C" fn surgepage_subscribe(
     start: u64,
     subscription: Output<Box<BatchReader>>,
 ) -> Status {
-    open_reader(client, subscription, |client| client.subscribe(Position(start)))
+    open_reader(client, start, subscription, Client::subscribe)
 }
 
 #[unsafe(no_mangle)]
@@ -92,7 +96,9 @@ extern "C" fn surgepage_read_batch(
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn surgepage_close_batch_subscription(_subscription: Option<Box<BatchReader>>) {}
+extern "C" fn surgepage_close_batch_subscription(subscription: Option<Box<BatchReader>>) {
+    free_object(subscription);
+}
 
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_subscribe_page_changes(
@@ -100,7 +106,7 @@ extern "C" fn surgepage_subscribe_page_changes(
     start: u64,
     subscription: Output<Box<ChangeReader>>,
 ) -> Status {
-    open_reader(client, subscription, |client| client.subscribe_page_changes(Position(start)))
+    open_reader(client, start, subscription, Client::subscribe_page_changes)
 }
 
 #[unsafe(no_mangle)]
@@ -138,4 +144,6 @@ extern "C" fn surgepage_read_page_changes(
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn surgepage_close_change_subscription(_subscription: Option<Box<ChangeReader>>) {}
+extern "C" fn surgepage_close_change_subscription(subscription: Option<Box<ChangeReader>>) {
+    free_object(subscription);
+}

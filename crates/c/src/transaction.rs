@@ -7,7 +7,8 @@ use surgepage_client::blocking::{BlockingClient, BoundClient};
 use tokio::runtime::Runtime;
 
 use crate::batch::Batch;
-use crate::error::{Error, OK, Status, report_status, require_argument};
+use crate::error::{Error, OK, Status, report_local_status, report_status, require_argument};
+use crate::thread::run_protected;
 use crate::types::{Array, CPageId, Output, PageBuffer, copy_page, write_optional_output};
 
 struct Transaction<'a> {
@@ -20,8 +21,10 @@ struct Transaction<'a> {
 impl Transaction<'_> {
     fn add_new_records(&self) -> Result<(), Error> {
         // SAFETY: the batch outlives the attempt, and C uses it only between the calls of this library.
-        let records = std::mem::take(unsafe { &mut (*self.batch).0 });
-        Ok(self.attempt.add_records(&records)?)
+        let batch = unsafe { &mut *self.batch };
+        self.attempt.add_records(batch.get_records(self.attempt.get_client())?)?;
+        batch.clear();
+        Ok(())
     }
 }
 
@@ -39,16 +42,21 @@ extern "C" fn surgepage_run_transaction(
     committed: Output<Committed>,
 ) -> Status {
     let mut function_status = OK;
-    let status = report_status(|| {
+    // The program's function runs on the calling thread.
+    let status = report_local_status(|| {
         let BoundClient { client, runtime } = &require_argument("client", client)?.inline;
         let function = require_argument("function", function)?;
         let (mut run, mut batch) = (TransactionRun::new(client), Batch::default());
         let position = loop {
-            let attempt = runtime.block_on(run.start_attempt())?;
+            batch.clear();
+            let attempt = run_protected(|| runtime.block_on(run.start_attempt()))?;
             let transaction = Transaction { attempt, runtime, batch: &raw mut batch };
             function_status = function(&transaction, context);
-            transaction.add_new_records()?;
-            if let Some(position) = runtime.block_on(run.finish_attempt(function_status == OK))? {
+            if function_status == OK {
+                transaction.add_new_records()?;
+            }
+            let finish = run.finish_attempt(function_status == OK);
+            if let Some(position) = run_protected(|| runtime.block_on(finish))? {
                 break position.0;
             }
         };

@@ -8,6 +8,7 @@ use tokio::runtime::Runtime;
 
 use crate::batch::Batch;
 use crate::error::{Error, Status, report_status, require_argument};
+use crate::thread::free_object;
 use crate::types::{Array, CPageId, Output, wait_with_timeout, write_optional_output};
 
 struct Writer {
@@ -48,9 +49,9 @@ fn submit_batch(
     expected_start: Option<Position>,
 ) -> Result<PendingAppend, Error> {
     let Writer { writer, runtime } = require_argument("writer", writer)?;
-    let records = require_argument("batch", batch)?.0.clone();
+    let records = require_argument("batch", batch)?.get_records(writer.get_client())?.to_vec();
     let condition = condition.map(Condition::convert).transpose()?;
-    let pending = runtime.block_on(writer.submit_if(records, expected_start, condition))?;
+    let pending = runtime.block_on(writer.enqueue_batch(records, expected_start, condition))?;
     Ok(PendingAppend { pending, outcome: None, runtime: runtime.clone() })
 }
 
@@ -122,7 +123,9 @@ extern "C" fn surgepage_wait_for_append(
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn surgepage_free_pending_append(_pending: Option<Box<PendingAppend>>) {}
+extern "C" fn surgepage_free_pending_append(pending: Option<Box<PendingAppend>>) {
+    free_object(pending);
+}
 
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_close_writer(writer: Option<Box<Writer>>) -> Status {
