@@ -64,7 +64,8 @@ impl SavedRange {
 /// A stream of the saved log on a connection of its own. It moves to another replica on failure.
 pub struct Subscription {
     client: Client,
-    /// Its `start` is the end of the last range returned.
+    /// Its `start` is the end of the last range returned. Its `origin` is that of `start`, once a
+    /// source that had saved the log up to there has stated it.
     request: Subscribe,
     lineage: Arc<Lineage>,
     /// Whether `lineage` is from a replica that had saved the log up to `request.start`.
@@ -255,7 +256,6 @@ impl Subscription {
     }
 
     fn start_attempt(&mut self) {
-        self.request.origin = self.lineage.find_origin(self.request.start);
         let (client, target, request) =
             (self.client.clone(), self.get_target().clone(), self.request.clone());
         let known_epoch = self.lineage.get_epoch();
@@ -306,10 +306,7 @@ impl Subscription {
         }
         // A replica that lags accepts any start in its last term, which may have ended earlier.
         let start = self.request.start;
-        if self.is_lineage_current
-            && let Some(origin) = self.lineage.find_origin(start)
-            && !lineage.contains_history(start, origin)
-        {
+        if self.request.origin.is_some_and(|origin| !lineage.contains_history(start, origin)) {
             return Err(ServiceError::unavailable(format!("position {start} has another origin")));
         }
         self.lineage = lineage;
@@ -379,7 +376,10 @@ impl Subscription {
             .into());
         }
         self.request.start = header.end;
-        self.is_lineage_current |= header.saved >= header.start;
+        if header.saved >= header.start {
+            self.is_lineage_current = true;
+            self.request.origin = self.lineage.find_origin(header.end);
+        }
         if self.partial_entries.is_empty() && !(RecordsFrame { header, entries }).is_partial() {
             return Ok(range);
         }
@@ -394,7 +394,9 @@ impl Subscription {
 impl Subscription {
     /// Returns whether the stream may continue from a source that has `lineage`.
     fn accept_source(&mut self, lineage: Arc<Lineage>) -> bool {
+        // A buffer outlives a loss of its records, after which the log has another history key.
         let is_accepted = self.is_lineage_current
+            && lineage.get_history_key() == self.lineage.get_history_key()
             && self.partial_entries.is_empty()
             && self.follow_lineage(lineage).is_ok();
         if is_accepted {
@@ -447,5 +449,79 @@ impl Subscription {
     pub(crate) async fn read_buffered_frame(&mut self) -> Result<BufferedFrame, ClientError> {
         let range = self.read_range().await?;
         Ok(BufferedFrame::new(range, self.lineage.clone(), self.received_body.take()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_config::{ClusterConfig, LogReplicaConfig, PageServerConfig};
+    use surgepage_protocol::lineage::{Origin, advance_term};
+    use surgepage_protocol::{Epoch, Term};
+
+    use super::*;
+
+    /// Returns a subscription at position 100 that has not connected.
+    fn create_subscription() -> Subscription {
+        let config = ClusterConfig {
+            cluster_id: uuid::Uuid::new_v4(),
+            shard_count: 1,
+            copies: 1,
+            no_archive: true,
+            log_replicas: vec![LogReplicaConfig {
+                address: "127.0.0.1:1".to_owned(),
+                data_directory: "log-replica-0".into(),
+                ..Default::default()
+            }],
+            page_servers: vec![PageServerConfig {
+                address: "127.0.0.1:2".to_owned(),
+                data_directory: "page-server-0".into(),
+                worker_count: 1,
+                ..Default::default()
+            }],
+            ..Default::default()
+        };
+        Client::new(&config).unwrap().subscribe(Position(100))
+    }
+
+    /// Returns a lineage with one term for each start and history id.
+    fn build_lineage(terms: &[(u64, u32)]) -> Arc<Lineage> {
+        let mut lineage = Lineage::default();
+        for (sequence, &(start, history_id)) in (1..).zip(terms) {
+            let term = advance_term(Term(0), sequence, Some(history_id));
+            lineage.start_term(Position(start), Origin { epoch: Epoch(7), term });
+        }
+        lineage.into()
+    }
+
+    /// Takes an empty frame from a replica that has `lineage`, and has saved the log up to `saved`.
+    fn receive_idle_frame(subscription: &mut Subscription, lineage: &Arc<Lineage>, saved: u64) {
+        let (start, saved) = (subscription.request.start, Position(saved));
+        let header = RecordsHeader { start, end: start, saved, ..RecordsHeader::default() };
+        subscription.lineage = lineage.clone();
+        subscription.advance_position(SavedRange { header, entries: Bytes::new() }).unwrap();
+    }
+
+    #[tokio::test]
+    async fn origin_is_taken_only_from_a_replica_that_has_saved_the_start() {
+        let mut subscription = create_subscription();
+        let (lagging, current) = (build_lineage(&[(0, 1)]), build_lineage(&[(0, 1), (50, 1)]));
+        let origin = current.find_origin(Position(100));
+        for (lineage, saved, expected) in
+            [(&lagging, 40, None), (&current, 100, origin), (&lagging, 40, origin)]
+        {
+            receive_idle_frame(&mut subscription, lineage, saved);
+            // The runtime ends before the attempt runs.
+            subscription.start_attempt();
+            assert_eq!(subscription.request.origin, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn feed_of_a_lost_history_is_refused_at_the_last_shared_position() {
+        let mut subscription = create_subscription();
+        let (lost, current) = (build_lineage(&[(0, 1)]), build_lineage(&[(0, 1), (100, 2)]));
+        receive_idle_frame(&mut subscription, &current, 100);
+        assert!(!subscription.accept_source(lost));
+        assert!(subscription.accept_source(current));
     }
 }

@@ -9,6 +9,7 @@ mod consensus;
 pub mod entry;
 pub mod fanout;
 mod feed_tree;
+mod forced_recovery;
 mod gate;
 mod handover;
 mod local_log;
@@ -23,9 +24,12 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use consensus::quorum::{has_quorum, select_forced_replicas};
+pub use consensus::quorum::has_quorum;
 pub use consensus::{DiskProof, EntryRead, Message};
 pub use feed_tree::FeedTrees;
+pub use forced_recovery::{
+    RecoveryPlan, RecoveryRefusal, RecoveryRequest, RecoveryStep, ReplicaLog, WorkerLog,
+};
 pub use gate::{
     ArchiveEvent, GateRecord, HoldReason, OTHER_OWNER_CAUSE, RecoveryAddresses, RefusalReason,
     ReplicaTable, Verdict,

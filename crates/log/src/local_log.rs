@@ -252,13 +252,26 @@ impl LocalLog {
         self.segment_free_bytes = None;
     }
 
+    /// Like [`Self::truncate_entries`], but writes that segment without waiting for another entry.
+    pub(crate) fn discard_entries(&mut self, last_index: u64) {
+        self.truncate_entries(last_index);
+        match self.build_replacement_segment() {
+            Some(start) => self.submit_segment_start(start),
+            None => self.start_segment(false),
+        }
+    }
+
     /// Replaces the log with an empty one that ends at the committed boundary `start`.
     pub(crate) fn install_snapshot(&mut self, start: LogPoint, state: LogState) {
         self.truncate_entries(self.commit.index);
         self.entries.clear();
         self.cached_bytes = 0;
         (self.cache_start, self.commit) = (start, start);
-        if state.index > self.state.index {
+        // A forced recovery lowers the index of a state that was ahead of the surviving log.
+        let get_version = |state: &LogState| {
+            (state.get_lineage().get_newest_origin().map(|origin| origin.term), state.index)
+        };
+        if get_version(&state) > get_version(&self.state) {
             self.state = state;
         }
         self.start_segment(true);

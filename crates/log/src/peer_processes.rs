@@ -98,8 +98,9 @@ fn create_problem(peer: ReplicaId, rejection: Rejection) -> Problem {
         }
         Rejection::OtherEpoch => {
             let cause = format!(
-                "log replica {peer} holds a log of another epoch; restart the replica whose log is \
-                 obsolete on an empty data directory"
+                "log replica {peer} holds a log of another epoch, and either may be the last copy \
+                 of saved records; compare them with `log dump`, and move the obsolete log's \
+                 directory aside"
             );
             Problem::new("log_epoch_mismatch", Impact::Diverged, cause)
         }

@@ -11,7 +11,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, compute_checksum};
-use surgepage_protocol::control::log::DiskTrust;
+use surgepage_protocol::control::log::{DiskTrust, ForceTrust, JoinRecovery};
 use surgepage_protocol::lineage::Origin;
 use surgepage_protocol::{Epoch, Term, WriterId};
 
@@ -20,7 +20,7 @@ use crate::entry::{Batch, ControlCommand, Entry, EntryBuilder, LogPoint};
 use crate::storage::{
     BLOCK_BYTES, LogDisk, LogFile, LogStorage, ReadStart, RecoveredLog, StorageError, VoteRecord,
 };
-use crate::{Limits, LocalLog, LogState, Message};
+use crate::{Limits, LocalLog, LogState, Message, RecoveryRequest, Replica};
 
 const LIMITS: Limits = Limits { segment_bytes: 12 << 10, cache_bytes: 12 << 10, window_bytes: 1 };
 
@@ -159,6 +159,16 @@ pub(crate) fn write_term(
     }
     writer.record_sync().unwrap();
     log.read_cached(ReadStart::AfterIndex(0), u64::MAX, usize::MAX).unwrap()
+}
+
+pub(crate) fn join_recovery(replica: &mut Replica, highest_term: Term) {
+    let request = JoinRecovery { highest_term, last_term: None, replicas: Vec::new() };
+    replica.handle_recovery_request(RecoveryRequest::Join(request)).unwrap();
+}
+
+pub(crate) fn force_trust(replica: &mut Replica) {
+    let request = ForceTrust { last_term: None, incarnation: None };
+    replica.handle_recovery_request(RecoveryRequest::ForceTrust(request)).unwrap();
 }
 
 fn update_checksum(bytes: &mut [u8]) {
@@ -308,6 +318,22 @@ fn new_epoch_is_applied_to_a_snapshot_that_is_ahead_of_the_log() {
     state.apply_entry(&builder.seal_entry());
     assert_eq!((state.index, state.get_lineage().get_epoch()), (2, Epoch(8)));
     assert_eq!(state.horizon, included_entry.end.position);
+}
+
+#[test]
+fn snapshot_of_a_new_epoch_replaces_a_state_with_a_higher_index() {
+    let (_, recovered) = open_storage(&Arc::default()).unwrap();
+    let (mut log, mut state) = (LocalLog::new(LIMITS, recovered), LogState::new(Position(0)));
+    for (epoch, term, state_index, start_index) in
+        [(7, 1, 100, 10), (8, 1 + TERMS_PER_EPOCH, 60, 50)]
+    {
+        let origin = Origin { epoch: Epoch(epoch), term: Term(term) };
+        state.apply_control(ControlCommand::StartTerm(Position(0), origin));
+        state.index = state_index;
+        let start = LogPoint { term: origin.term, index: start_index, position: Position(0) };
+        log.install_snapshot(start, state.clone());
+        assert_eq!(*log.get_state(), state);
+    }
 }
 
 #[test]

@@ -46,6 +46,21 @@ pub fn compute_history_key(epoch: Epoch, history_id: u32) -> Epoch {
     Epoch(epoch.0 ^ u64::from(history_id))
 }
 
+/// How another process's epoch relates to that of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochRelation {
+    /// It is the log's epoch.
+    Current,
+    /// The log descends from it.
+    Ended,
+    /// It descends from the log's epoch, which has therefore ended.
+    Later,
+    /// Both descend from one epoch through different recoveries, so either may be the obsolete one.
+    Sibling,
+    /// It is unknown, or its log began on other disks.
+    Foreign,
+}
+
 /// The epochs of a log, and the origin of each position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -74,6 +89,63 @@ impl Lineage {
     /// Returns the ids of the epochs, oldest first.
     pub fn list_epochs(&self) -> impl DoubleEndedIterator<Item = Epoch> {
         self.epochs.iter().map(|origin| origin.epoch)
+    }
+
+    /// Returns the ids of the epochs before the current one, oldest first.
+    pub fn list_ended_epochs(&self) -> Vec<Epoch> {
+        self.list_epochs().take(self.epochs.len().saturating_sub(1)).collect()
+    }
+
+    /// Classifies `epoch`, whose lineage has [`Self::list_ended_epochs`] `ended_epochs`.
+    pub fn classify_epoch(&self, epoch: Epoch, ended_epochs: &[Epoch]) -> EpochRelation {
+        if epoch == ANY_EPOCH {
+            EpochRelation::Foreign
+        } else if epoch == self.get_epoch() {
+            EpochRelation::Current
+        } else if self.includes_epoch(epoch) {
+            EpochRelation::Ended
+        } else if ended_epochs.contains(&self.get_epoch()) {
+            EpochRelation::Later
+        } else if ended_epochs.first() == Some(&self.get_first_epoch()) {
+            EpochRelation::Sibling
+        } else {
+            EpochRelation::Foreign
+        }
+    }
+
+    /// Returns whether `other` has the same first leader in each epoch. A lineage that a page server has
+    /// rebuilt from one origin, and whose positions are therefore wrong, does not.
+    pub fn has_same_epochs(&self, other: &Self) -> bool {
+        self.epochs == other.epochs
+    }
+
+    /// Returns the first position after which this log and `other` have different origins.
+    pub fn find_fork(&self, other: &Self) -> Option<Position> {
+        let starts = self.terms.iter().chain(&other.terms).map(|(start, _)| *start);
+        let is_fork = |start: &Position| {
+            let origins = self.find_origin(*start + 1).zip(other.find_origin(*start + 1));
+            origins.is_some_and(|(own, other)| own != other)
+        };
+        starts.filter(is_fork).min()
+    }
+
+    /// Returns the position after which a later leader of the same epoch has replaced this log's
+    /// records in `committed`.
+    pub fn find_replaced_start(&self, committed: &Self) -> Option<Position> {
+        self.find_fork(committed).filter(|&fork| {
+            self.has_same_epochs(committed)
+                && self.find_origin(fork) == committed.find_origin(fork)
+                && self.find_origin(fork + 1) < committed.find_origin(fork + 1)
+        })
+    }
+
+    /// Returns the log's end at the current epoch's first election without proven disks.
+    pub fn find_first_history_change(&self) -> Option<Position> {
+        let first = self.get_epoch_start()?;
+        let has_changed = |origin: &Origin| {
+            origin.epoch == first.epoch && origin.get_history_key() != first.get_history_key()
+        };
+        self.terms.iter().find(|(_, origin)| has_changed(origin)).map(|(start, _)| *start)
     }
 
     /// Returns the newest leader.
@@ -162,6 +234,47 @@ mod tests {
             [7, 8, 9].map(Epoch).map(|epoch| lineage.includes_epoch(epoch)),
             [true, true, false]
         );
+    }
+
+    fn build_lineage(terms: &[(u64, u64, u64)]) -> Lineage {
+        let mut lineage = Lineage::default();
+        for &(start, epoch, term) in terms {
+            lineage.start_term(Position(start), Origin { epoch: Epoch(epoch), term: Term(term) });
+        }
+        lineage
+    }
+
+    #[test]
+    fn epoch_is_classified_by_its_ancestors() {
+        let lineage = build_lineage(&[(0, 7, 1), (10, 8, 2)]);
+        for (terms, expected) in [
+            (&[(0, 7, 1), (10, 8, 2)][..], EpochRelation::Current),
+            (&[(0, 7, 1)], EpochRelation::Ended),
+            (&[(0, 7, 1), (10, 8, 2), (20, 9, 3)], EpochRelation::Later),
+            (&[(0, 7, 1), (10, 9, 2)], EpochRelation::Sibling),
+            (&[(0, 6, 1), (10, 9, 2)], EpochRelation::Foreign),
+            (&[], EpochRelation::Foreign),
+        ] {
+            let other = build_lineage(terms);
+            let relation = lineage.classify_epoch(other.get_epoch(), &other.list_ended_epochs());
+            assert_eq!(relation, expected, "{terms:?}");
+        }
+    }
+
+    #[test]
+    fn records_are_replaced_only_by_a_later_term_after_a_shared_prefix() {
+        let lineage = build_lineage(&[(0, 7, 1), (10, 7, 3)]);
+        for (terms, expected) in [
+            (&[(0, 7, 1), (10, 7, 3), (20, 7, 4), (30, 7, 5)][..], Some(20)),
+            (&[(0, 7, 1), (5, 7, 4)], Some(5)),
+            (&[(0, 7, 1), (10, 7, 2)], None),
+            (&[(0, 7, 1)], None),
+            (&[(0, 7, 4)], None),
+            (&[(0, 7, 1), (10, 7, 3), (20, 8, 4)], None),
+        ] {
+            let start = lineage.find_replaced_start(&build_lineage(terms));
+            assert_eq!(start, expected.map(Position), "{terms:?}");
+        }
     }
 
     #[test]

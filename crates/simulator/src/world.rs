@@ -47,6 +47,7 @@ pub enum Event {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each request")]
 pub enum ReplicaEvent {
     Start,
     Tick,

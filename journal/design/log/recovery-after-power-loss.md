@@ -61,7 +61,7 @@ The statement is an annotation of about 40 bytes in an entry that is written any
 so the [late evidence](late-evidence-of-loss.md) of a replica applies as if the process had never stopped, and stops the log.
 
 What remains are the last entries before the power loss, for which no disk can know whether they were acknowledged. The first entry of the recovered leader names the lost replicas,
-so every later leader also knows them. It sends nothing to one whose records it lacks, and reports `log_replica_keeps_records`. Writes continue, since a true statement gives the same state.
+so every later leader also knows them. It sends nothing to one whose records it lacks, and reports `log_replica_keeps_records`. Writes [wait while it runs](../../bugs/log/bug-leads-false-log-recover-keeps-serving.md), although a true statement gives the same state.
 The recovered leader begins its stream to such a replica after its own first entry, or one that was only cut off would accept that entry before it had stated its log.
 
 A later `log recover` that counts this replica as a survivor replaces its tail, because the quorum needs it. The tests are `moves::power_loss` in the simulator, with a planted bug,

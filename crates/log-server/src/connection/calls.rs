@@ -1,7 +1,7 @@
 //! The control requests that any replica answers.
 
 use surgepage_log::storage::ReadError;
-use surgepage_log::{PartitionReporter, Replica};
+use surgepage_log::{PartitionReporter, RecoveryRequest, Replica};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::discovery::{GetLogView, GetReplicaLocation, ShareLogView};
 use surgepage_protocol::control::feed::JoinFeed;
@@ -10,7 +10,7 @@ use surgepage_protocol::control::leader_health::{
     ReportWriterPartition,
 };
 use surgepage_protocol::control::log::{
-    AttestDisks, ComputeLogChecksum, CreateLog, FetchEntry, ForceTrust, GetLineage,
+    AttestDisks, ComputeLogChecksum, CreateLog, DiscardTail, FetchEntry, ForceTrust, GetLineage,
     GetLoggedShardMap, GetReplicaStatus, GetShardMap, GetShardMapVersion, JoinRecovery,
     OfferShardMap, Subscribe, Unsubscribe, VerifyEntries,
 };
@@ -38,6 +38,8 @@ impl Session {
             handle.step_replica(|driver| driver.replica.handle_partition_report(leader, reporter));
             Ok(())
         };
+        let run_recovery_step =
+            |request| handle.step_replica(|driver| driver.replica.handle_recovery_request(request));
         match call.method.as_str() {
             Subscribe::METHOD => {
                 handle.check_shard_count().await?;
@@ -141,18 +143,13 @@ impl Session {
                 let result = crate::repair::verify_entries(handle, after_index).await;
                 self.answer_call(request_id, call, |_: VerifyEntries| Ok(result?))
             }
-            JoinRecovery::METHOD => self.answer_call(
-                request_id,
-                call,
-                |JoinRecovery { highest_term, last_term, replicas }| {
-                    handle.step_replica(|driver| {
-                        driver.replica.check_recovery_request(last_term)?;
-                        driver.replica.join_recovery(highest_term)?;
-                        driver.replica.merge_moves(&replicas);
-                        Ok(())
-                    })
-                },
-            ),
+            DiscardTail::METHOD => self.answer_call(request_id, call, |request: DiscardTail| {
+                tracing::warn!(?request, "an operator drops records that were never saved");
+                run_recovery_step(RecoveryRequest::DiscardTail(request))
+            }),
+            JoinRecovery::METHOD => self.answer_call(request_id, call, |request: JoinRecovery| {
+                run_recovery_step(RecoveryRequest::Join(request))
+            }),
             CreateLog::METHOD => self.answer_call(request_id, call, |CreateLog { incarnation }| {
                 handle.step_replica(|driver| driver.replica.allow_log_creation(incarnation))
             }),
@@ -165,20 +162,18 @@ impl Session {
             GetLineage::METHOD => self.answer_call(request_id, call, |GetLineage {}| {
                 Ok(handle.inspect_replica(Replica::compute_end_lineage))
             }),
-            OfferShardMap::METHOD => self.answer_call(request_id, call, |OfferShardMap { map }| {
-                handle.step_replica(|driver| driver.replica.offer_shard_map(map))
-            }),
+            OfferShardMap::METHOD => {
+                self.answer_call(request_id, call, |request: OfferShardMap| {
+                    run_recovery_step(RecoveryRequest::OfferShardMap(request))
+                })
+            }
             AttestDisks::METHOD => self.answer_call(request_id, call, |request: AttestDisks| {
                 tracing::warn!(?request, "an operator states that these disks are current");
                 handle.step_replica(|driver| driver.replica.attest_disks(request))
             }),
-            ForceTrust::METHOD => self.answer_call(request_id, call, |ForceTrust { last_term }| {
-                handle.step_replica(|driver| {
-                    driver.replica.check_recovery_request(last_term)?;
-                    tracing::warn!("an operator forces trust in this replica's disk");
-                    driver.replica.force_trust();
-                    Ok(())
-                })
+            ForceTrust::METHOD => self.answer_call(request_id, call, |request: ForceTrust| {
+                run_recovery_step(RecoveryRequest::ForceTrust(request))
+                    .inspect(|()| tracing::warn!("an operator forces trust in this replica's disk"))
             }),
             method => return Err(ServiceError::unknown_method(method)),
         }

@@ -109,8 +109,7 @@ impl Session {
         if result.is_none() && !std::mem::replace(&mut self.has_logged_epoch, true) {
             tracing::error!(
                 %peer,
-                "ignoring a log replica whose log has another epoch; restart the replica whose log \
-                 is obsolete on an empty data directory"
+                "ignoring a log replica whose log has another epoch; `status` names the remedy"
             );
         }
     }

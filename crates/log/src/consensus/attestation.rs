@@ -7,7 +7,7 @@
 //!
 //! If the statement was false, a lost replica may return with saved records that the log lacks. Those
 //! that its disk shows to be committed are such evidence. It cannot know that of its last ones, so no
-//! leader replaces them, and the replica stays out until an operator empties it.
+//! leader replaces them or gives out a position, until an operator stops or empties the replica.
 
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::log::{AttestDisks, DiskTrust};

@@ -68,7 +68,7 @@ impl Consensus {
 
     /// A pre-vote does not enter `term`.
     fn start_election_for_term(&mut self, is_pre_vote: bool, term: Term) {
-        if self.is_stopping || !self.may_elect_log(self.log.get_end()) {
+        if self.is_stopping || self.awaits_new_epoch() || !self.may_elect_log(self.log.get_end()) {
             return;
         }
         if is_pre_vote {

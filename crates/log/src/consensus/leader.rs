@@ -138,12 +138,12 @@ impl Consensus {
         })
     }
 
-    /// Returns a live follower with a committed entry that this leader lacks, and that entry's end.
-    pub fn find_conflicting_follower(&self) -> Option<(ReplicaId, LogPoint)> {
-        let Role::Leader(leader) = &self.role else { return None };
-        leader
-            .iterate_live_peers(self.now)
-            .find_map(|peer| Some((peer.id, peer.conflicting_commit?)))
+    /// Iterates over the live followers with a committed entry that this leader lacks, each with that
+    /// entry's end.
+    pub fn iterate_conflicting_followers(&self) -> impl Iterator<Item = (ReplicaId, LogPoint)> {
+        let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
+        let peers = leader.into_iter().flat_map(|leader| leader.iterate_live_peers(self.now));
+        peers.filter_map(|peer| Some((peer.id, peer.conflicting_commit?)))
     }
 
     /// Iterates over the live followers that keep records which this log lacks, each with their end.

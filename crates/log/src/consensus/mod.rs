@@ -11,6 +11,7 @@ mod message;
 mod peer;
 mod proof;
 pub mod quorum;
+mod recovery;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +21,6 @@ use std::time::Duration;
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, mix_bits};
 use surgepage_protocol::control::log::{AttestDisks, DiskTrust};
-use surgepage_protocol::lineage::{advance_term, get_term_sequence};
 use surgepage_protocol::{ReplicaId, Term};
 
 use self::election::Election;
@@ -31,6 +31,9 @@ pub use self::message::Message;
 pub use self::peer::EntryRead;
 pub use self::proof::DiskProof;
 use self::proof::MessageProofs;
+#[cfg(test)]
+pub(crate) use self::recovery::TERMS_PER_EPOCH;
+pub(crate) use self::recovery::follows_recovery;
 use crate::local_log::LocalLog;
 use crate::replica::LogCreation;
 use crate::storage::{RecoveredLog, VoteRecord};
@@ -55,14 +58,6 @@ const MAX_SYNC_BACKOFF_EXPONENT: u32 = 10;
 
 /// A longer interval between ticks means that this process was not running.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(200);
-
-/// How far a forced recovery advances the term, past any that a lost disk has used.
-pub(crate) const TERMS_PER_EPOCH: u64 = 1_000_000;
-
-/// Returns whether a forced recovery lies between `first_term` of an epoch and `term`.
-pub(crate) fn follows_recovery(term: Term, first_term: Term) -> bool {
-    get_term_sequence(term) >= get_term_sequence(first_term) + TERMS_PER_EPOCH
-}
 
 enum Role {
     /// The replica knows no leader of its term.
@@ -96,6 +91,8 @@ pub(crate) struct Consensus {
     /// Whether that election needed `attestation`.
     has_attested_voters: bool,
     attestation: AttestDisks,
+    /// Whether an operator has let this process begin an epoch, since it last joined a recovery.
+    may_begin_epoch: bool,
     pub log_creation: LogCreation,
     /// Whether this leader's log is known to lack saved records, which a follower may hold as entries
     /// that it does not know to be committed. The leader then replaces no record of a follower.
@@ -144,6 +141,7 @@ impl Consensus {
             has_proven_voters: false,
             has_attested_voters: false,
             attestation: AttestDisks::default(),
+            may_begin_epoch: false,
             log_creation: LogCreation::Allowed,
             has_lost_records: false,
             is_suspended: false,
@@ -242,24 +240,6 @@ impl Consensus {
                 self.handle_follower_reply(sender, incarnation, trust, sender_proof, &body)
             }
         }
-    }
-
-    /// Moves to a term whose leader begins a new epoch, which this replica then accepts. An empty disk
-    /// must pass the other replicas' `highest_term`, or its forced proof would be an earlier one.
-    pub fn join_recovery(&mut self, highest_term: Term) {
-        // A lost disk's term with a history id is greater than every term without one.
-        let term = advance_term(self.vote.term.max(highest_term), TERMS_PER_EPOCH, Some(0));
-        self.save_vote(VoteRecord { term, voted_for: None, ..self.vote });
-        // A leader on the earlier statement would declare the forced disks lost.
-        self.attestation = AttestDisks::default();
-        self.become_leaderless();
-    }
-
-    /// Declares this replica's disk current, on an operator's word.
-    pub fn force_trust(&mut self) {
-        self.join_recovery(self.vote.term);
-        let proof = DiskProof { term: self.vote.term, index: 0, incarnation: self.incarnation };
-        self.save_vote(VoteRecord { trust: DiskTrust::Proven, proof, ..self.vote });
     }
 
     pub fn is_suspended(&self) -> bool {

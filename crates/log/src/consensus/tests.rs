@@ -12,6 +12,7 @@ use surgepage_protocol::{Epoch, Term};
 use super::*;
 use crate::entry::{ControlCommand, LogPoint};
 use crate::storage::StorageWrite;
+use crate::tests::{force_trust, join_recovery};
 use crate::{LinkSample, LogState, Replica, Request, RequestToken};
 
 struct Node {
@@ -244,8 +245,8 @@ fn empty_disk_that_has_heard_no_peer_counts_in_a_second_forced_recovery() {
             cluster.run_for(1000);
         }
         let highest_term = cluster.get_term().unwrap();
-        cluster.nodes.iter_mut().for_each(|node| node.replica.join_recovery(highest_term).unwrap());
-        cluster.nodes[..2].iter_mut().for_each(|node| node.replica.force_trust());
+        cluster.nodes.iter_mut().for_each(|node| join_recovery(&mut node.replica, highest_term));
+        cluster.nodes[..2].iter_mut().for_each(|node| force_trust(&mut node.replica));
         cluster.measure_millis_to_commit();
     }
 }
@@ -307,7 +308,7 @@ fn forced_recovery_ends_the_statement_of_log_recover() {
         for Node { replica, .. } in &mut cluster.nodes[..2] {
             replica.attest_disks(attestation.clone()).unwrap();
             if joins_recovery {
-                replica.join_recovery(Term(1)).unwrap();
+                join_recovery(replica, Term(1));
             }
         }
         cluster.run_for(1500);

@@ -107,6 +107,7 @@ impl Replica {
             epoch: if self.gate.verdict.is_fenced() { ANY_EPOCH } else { self.find_end_epoch() },
             history_id: find_history_id(self.get_log().get_end().term).unwrap_or(0),
             first_epoch: self.find_first_epoch(),
+            ended_epochs: state.get_lineage().list_ended_epochs(),
             is_proven: self.check_proven().is_ok(),
             shard_map_version: state.get_shard_map().get_id().version,
             has_read_caps: state.has_read_caps(),
@@ -126,6 +127,9 @@ impl Replica {
     /// move, and should get this replica's view through [`Self::handle_shared_view`].
     pub fn handle_peer_view(&mut self, peer: ReplicaId, view: &LogView) -> bool {
         self.gate.peer_epochs.insert(peer, view.epoch);
+        if let Some(service) = &mut self.service {
+            service.compare_peer_epochs(peer, view);
+        }
         self.handle_shared_view(view);
         let peer_table = ReplicaTable(view.moved_replicas.clone());
         self.get_replica_table().0.iter().any(|entry| peer_table.lacks_move(entry))
@@ -178,8 +182,8 @@ impl Replica {
             }
             self.update_service();
         }
-        let is_lineage_final =
-            self.consensus.get_vote().trust == DiskTrust::Proven && !self.may_follow_new_epoch();
+        let is_lineage_final = self.consensus.get_vote().trust == DiskTrust::Proven
+            && !self.consensus.may_follow_new_epoch();
         self.gate.update_verdict(self.consensus.get_time(), &self.consensus.log, is_lineage_final);
         self.consensus.has_lost_records = self.gate.verdict
             == Verdict::Refuse(RefusalReason::OtherLog)

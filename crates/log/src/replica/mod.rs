@@ -2,6 +2,7 @@
 //!
 //! Call [`Replica::poll_output`] after each group of inputs.
 
+mod epochs;
 mod gate;
 mod health;
 mod log_creation;
@@ -14,12 +15,12 @@ use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::control::log::{AttestDisks, DiskTrust, LeaderStatistics, ReplicaStatus};
 use surgepage_protocol::control::problem::{Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
-use surgepage_protocol::lineage::{Lineage, Origin, get_term_sequence};
+use surgepage_protocol::lineage::{Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{Epoch, ProtocolVersion, ReplicaId, ServiceError, Term};
+use surgepage_protocol::{Epoch, ProtocolVersion, ReplicaId, ServiceError};
 
 pub use self::log_creation::LogCreation;
-use crate::consensus::{Consensus, follows_recovery};
+use crate::consensus::Consensus;
 use crate::entry::Entry;
 use crate::gate::Gate;
 use crate::handover::{HandoverCause, HandoverPolicy, LeaderObserver};
@@ -30,9 +31,6 @@ use crate::{
     EncodedShardMap, EntryRead, Limits, LocalLog, Message, PeerProcesses, Reply, Request,
     RequestToken,
 };
-
-/// Later terms then stay below 2^63, which a page server's lineage file needs.
-const MAX_RECOVERED_SEQUENCE: u64 = 1 << 30;
 
 /// How often [`Replica::handle_tick`] should be called.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -59,7 +57,8 @@ pub struct Replica {
     handover: HandoverPolicy,
     handover_count: u64,
     archived: Position,
-    /// See [`Self::offer_shard_map`]. It has version 0 without an offer.
+    /// The map from which an epoch that this process begins continues, unless the log has a newer
+    /// one. It has version 0 without an offer.
     offered_map: ShardMap,
     /// The time during which this replica slowed writers in its earlier terms.
     earlier_pushback_time: Duration,
@@ -139,30 +138,7 @@ impl Replica {
         self.get_log().get_state().get_cluster_version()
     }
 
-    /// Returns whether a message from a replica in `peer_epoch` may be handled.
-    ///
-    /// Raft never compares committed entries, and those of two epochs can differ. So a replica
-    /// follows an unknown epoch only if it took part in a forced recovery, as its term shows.
-    pub fn accepts_peer_epoch(&self, peer_epoch: Epoch) -> bool {
-        self.get_log().get_state().get_lineage().includes_epoch(peer_epoch)
-            || self.may_follow_new_epoch()
-    }
-
-    fn may_follow_new_epoch(&self) -> bool {
-        let epoch_start = self.get_log().get_state().get_lineage().get_epoch_start();
-        epoch_start.is_none_or(|first| follows_recovery(self.consensus.get_vote().term, first.term))
-    }
-
-    /// Returns [`Self::accepts_peer_epoch`], and records a refused sender as a problem.
-    pub fn admit_peer_epoch(&mut self, peer_epoch: Epoch, message: &Message) -> bool {
-        let (now, is_accepted) = (self.consensus.get_time(), self.accepts_peer_epoch(peer_epoch));
-        if !is_accepted {
-            self.peer_processes.reject_other_epoch(now, message.sender, message.incarnation);
-        }
-        is_accepted
-    }
-
-    /// Takes a message from another replica, whose epoch has passed [`Self::accepts_peer_epoch`].
+    /// Takes a message from another replica, which has passed [`Self::admit_peer_epoch`].
     pub fn handle_message(&mut self, message: Message) {
         let now = self.consensus.get_time();
         if !self.peer_processes.admit_message(now, message.sender, message.incarnation) {
@@ -253,53 +229,15 @@ impl Replica {
         self.handle_tick();
     }
 
-    /// Makes an epoch that this replica starts continue from `map`, unless the log has a newer one.
-    pub fn offer_shard_map(&mut self, map: ShardMap) -> Result<(), ServiceError> {
-        map.check_shard_count(self.config.shard_count).map_err(ServiceError::invalid)?;
-        self.offered_map = map;
-        Ok(())
-    }
-
-    /// Refuses a request of a forced recovery if a leader has written the log after `last_term`.
-    pub fn check_recovery_request(&self, last_term: Option<Term>) -> Result<(), ServiceError> {
-        let own_term = self.get_log().get_end().term;
-        match last_term.filter(|term| *term < own_term) {
-            Some(term) => Err(ServiceError::Fenced {
-                reason: format!("the log has continued in term {own_term}, after last_term {term}"),
-            }),
-            None => Ok(()),
-        }
-    }
-
-    /// Lets this replica follow the epoch that a forced recovery is about to begin.
-    /// `highest_term` is that of any replica.
-    pub fn join_recovery(&mut self, highest_term: Term) -> Result<(), ServiceError> {
-        if get_term_sequence(highest_term) > MAX_RECOVERED_SEQUENCE {
-            return Err(ServiceError::invalid(format!(
-                "the sequence of highest_term {highest_term} is above {MAX_RECOVERED_SEQUENCE}"
-            )));
-        }
-        self.consensus.join_recovery(highest_term);
-        self.update_service();
-        Ok(())
-    }
-
     /// Counts the unproven disks of the processes in `attestation` as current. It is refused unless
     /// this process is one of them.
     pub fn attest_disks(&mut self, attestation: AttestDisks) -> Result<(), ServiceError> {
         let id = self.consensus.id;
         if attestation.incarnations.get(&id) != Some(&self.consensus.incarnation) {
-            let reason = format!("log replica {id} has restarted since its disk was checked");
-            return Err(ServiceError::Fenced { reason });
+            return Err(self.describe_restart());
         }
         self.consensus.attest_disks(attestation);
         Ok(())
-    }
-
-    /// Declares this replica's disk current without proof, which can lose saved records.
-    pub fn force_trust(&mut self) {
-        self.consensus.force_trust();
-        self.update_service();
     }
 
     /// Returns the log in memory and the committed state.
@@ -312,9 +250,10 @@ impl Replica {
         self.consensus.is_leader()
     }
 
-    /// Returns how the disk counts. That of a misplaced replica may be any copy.
+    /// Returns how the disk counts. That of a misplaced replica may be any copy, and only trust
+    /// waits for the disk.
     fn get_disk_trust(&self) -> DiskTrust {
-        match self.consensus.is_suspended() {
+        match self.consensus.is_suspended() || self.consensus.get_vote().trust == DiskTrust::Stale {
             true => DiskTrust::Stale,
             false => self.get_log().get_durable_vote().trust,
         }
@@ -487,6 +426,7 @@ impl Replica {
     fn list_problems(&self) -> Vec<Problem> {
         let mut problems = self.peer_processes.list_problems(self.consensus.get_time());
         problems.extend(self.gate.find_problem(self.is_leader()));
+        problems.extend(self.find_recovery_problem());
         if let Some(service) = &self.service {
             problems.extend(service.list_problems(self.consensus.get_time()));
             problems.extend(self.gate.find_source_problem());

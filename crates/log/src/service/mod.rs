@@ -48,7 +48,7 @@ use self::admission::AppendAdmission;
 use self::change_versions::ChangeVersions;
 use self::clients::ClientReports;
 use self::election::Election;
-use self::lost_log::{FIRST_REPORT_TIMEOUT, LostAppend};
+use self::lost_log::{FIRST_REPORT_TIMEOUT, ReportedLoss};
 use self::overrides::OverrideTimer;
 pub use self::oversized_batches::OversizedBatch;
 use self::proposer::Proposer;
@@ -60,7 +60,7 @@ use self::sessions::SessionTracker;
 use self::warnings::SampledWarnings;
 use self::writer_shares::WriterShares;
 use crate::annotations::Annotation;
-use crate::consensus::{Consensus, follows_recovery};
+use crate::consensus::Consensus;
 use crate::entry::ControlCommand;
 use crate::{EncodedShardMap, Limits, ReplicaTable, Reply, Request, RequestToken, Response};
 
@@ -108,7 +108,10 @@ pub(crate) struct LeaderService {
     divergence_proof_index: Option<u64>,
     /// Until then, clients get no position.
     first_report_deadline: Option<Duration>,
-    lost_append: Option<LostAppend>,
+    /// An acknowledged append that ends after the log.
+    lost_append: ReportedLoss,
+    /// A shard map that a worker follows, and that the log lacks.
+    lost_map: ReportedLoss,
     /// The workers of superseded processes, and those whose records are from a lost log.
     ignored_workers: RejectedReports,
 }
@@ -122,7 +125,7 @@ fn propose_term_start(
 ) -> Epoch {
     let term = consensus.get_vote().term;
     let epoch = match proposer.state.get_lineage().get_epoch_start() {
-        Some(first) if !follows_recovery(term, first.term) => first.epoch,
+        Some(first) if !consensus.has_epoch_ended() => first.epoch,
         // 53 bits survive every JSON parser.
         _ => Epoch(consensus.draw_random() >> 11 | 1),
     };
@@ -169,7 +172,7 @@ impl LeaderService {
         let election = Election::new(proposer.state.get_last_fence(), silence);
         let shares = WriterShares::new(now, &proposer.state);
         let empty_log_end = (config.is_imported != Some(true)).then_some(config.start_position);
-        let may_lack_records = !consensus.has_proven_voters && proposer.state.last_writer.0 > 0;
+        let may_lack_records = !consensus.has_proven_voters && consensus.log.get_end().index > 0;
         if may_lack_records {
             let annotation = Annotation::UnprovenTerm(consensus.get_vote().term);
             proposer.propose_control(ControlCommand::Annotate(annotation));
@@ -201,7 +204,8 @@ impl LeaderService {
             segment_bytes: limits.segment_bytes as u64,
             diverged_workers: RejectedReports::default(),
             divergence_proof_index: None,
-            lost_append: None,
+            lost_append: ReportedLoss::default(),
+            lost_map: ReportedLoss::default(),
             ignored_workers: RejectedReports::default(),
         }
     }
@@ -506,6 +510,8 @@ impl LeaderService {
     }
 
     fn replace_shard_map(&mut self, map: EncodedShardMap) -> Reply {
+        // Page servers would drop shards for a map that the current disks lack.
+        self.check_recorded_loss()?;
         let [(version, shard_count), (current_version, current_count)] =
             [&map, self.proposer.state.get_shard_map()]
                 .map(|map| (map.get_id().version, map.get_summary().shard_count));
@@ -531,6 +537,8 @@ impl LeaderService {
     fn handle_report(&mut self, mut report: ReportProgress, consensus: &Consensus) -> Reply {
         let (now, log_end) = (consensus.get_time(), self.proposer.get_log_end());
         let (worker, saved) = (report.worker, consensus.log.get_commit().position);
+        // An older log has an older shard map, so its evidence does not depend on that.
+        let relation = self.compare_worker_history(now, &report);
         let map = self.proposer.state.get_shard_map().get_summary();
         let Some(server) = map.find_server(worker.server) else {
             return Ok(Response::Progress(self.admission.limiter.build_reply(saved)));
@@ -545,29 +553,7 @@ impl LeaderService {
             self.ignored_workers.add_report(now, worker, problem);
             return Ok(Response::Progress(self.admission.limiter.build_reply(saved)));
         }
-        self.compare_worker_history(&report);
-        if report.received > log_end {
-            let cause = format!(
-                "{worker} has received position {}, but the log of this leader ends at {log_end}; \
-                 restore the log replicas' disks, or restart that server on an empty data directory",
-                report.received
-            );
-            let problem = Problem::new("page_server_ahead_of_log", Impact::Diverged, &cause);
-            if self.diverged_workers.iterate_problems().next().is_none() {
-                self.divergence_proof_index = Some(self.proposer.open_entry());
-            }
-            self.diverged_workers.add_report(now, worker, problem);
-            return Err(ServiceError::unavailable(cause));
-        }
-        self.diverged_workers.remove_worker(worker);
-        if report.is_diverged {
-            let cause = format!(
-                "{worker} holds records that are not part of this log; restart that server on an \
-                 empty data directory"
-            );
-            let problem = Problem::new("store_diverged", Impact::Diverged, cause);
-            self.ignored_workers.add_report(now, worker, problem);
-        }
+        self.check_worker_records(now, &report, relation)?;
         report.saved = report.saved.min(log_end);
         if ![ANY_EPOCH, self.epoch].contains(&report.epoch) {
             // Its positions and its map may be those of a lost log.

@@ -98,7 +98,7 @@ async fn fetch_lineage(server: &Server, epoch: Epoch) -> Option<Lineage> {
 fn report_foreign_map(server: &Server, epoch: Epoch) {
     let cause = format!(
         "its pages are not part of this log, which has epoch {epoch}; check the log replicas' \
-         mounts, or restart it on an empty directory"
+         mounts, and keep its files, which may be the last copy"
     );
     server.problems.set_problem(Problem::new(FOREIGN_MAP_PROBLEM, Impact::Diverged, cause));
 }

@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use surgepage_disk::get_process_usage;
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::discovery::{AnnounceReplicaMoves, GetLogView, LogView};
+use surgepage_protocol::control::log::GetStoredLineages;
 use surgepage_protocol::control::node::InjectFault;
 use surgepage_protocol::control::page_server::{
     FindIndexedPages, GetServerStatus, GetStoredShardMap, ServerStatus, StartStoreComparison,
@@ -16,6 +17,7 @@ use surgepage_transport::FrameSender;
 use surgepage_transport::fault::inject_fault;
 
 use super::WorkerHandle;
+use super::lineage_file::read_stored_lineage;
 use crate::layout::load_shard_map;
 use crate::server::Server;
 
@@ -55,6 +57,11 @@ pub(super) async fn answer_control_request(
             responder
                 .respond(async |GetStoredShardMap {}| map.map_err(ServiceError::unavailable))
                 .await
+        }
+        GetStoredLineages::METHOD => {
+            let workers = server.workers.iter();
+            let lineages = workers.map(|worker| read_stored_lineage(&server, worker.id.index));
+            responder.respond(async |GetStoredLineages {}| Ok(lineages.collect())).await
         }
         FindIndexedPages::METHOD => {
             let worker = &server.workers[usize::from(worker_index)];

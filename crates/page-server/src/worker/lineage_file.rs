@@ -27,8 +27,8 @@ pub(super) fn load_lineage(
     let Some(lineage) = recover_lineage(store, stored.as_ref(), server.config.start_position)
     else {
         return Err(io::Error::other(format!(
-            "{cause}, so the log that wrote the store is unknown. Restore the file, or start this \
-             page server on an empty directory"
+            "{cause}, so the log that wrote the store is unknown. Restore the file. If other copies \
+             or the archive have its shards, you can instead move this page server's directory aside"
         )));
     };
     if lineage != Lineage::default() && Some(&lineage) != stored.as_ref() {
@@ -38,10 +38,14 @@ pub(super) fn load_lineage(
     Ok(lineage)
 }
 
-/// Returns the epoch in a worker's lineage file, if that is readable.
+/// Returns the contents of a worker's lineage file, if that is readable.
+pub(super) fn read_stored_lineage(server: &Server, worker_index: u16) -> Option<Lineage> {
+    server.directory.read_metadata(&get_file_name(worker_index)).ok()?
+}
+
+/// Returns the epoch of [`read_stored_lineage`].
 pub(crate) fn read_stored_epoch(server: &Server, worker_index: u16) -> Option<Epoch> {
-    let lineage: Lineage = server.directory.read_metadata(&get_file_name(worker_index)).ok()??;
-    Some(lineage.get_epoch())
+    Some(read_stored_lineage(server, worker_index)?.get_epoch())
 }
 
 /// Blocks until `lineage` is durable.

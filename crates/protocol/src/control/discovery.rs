@@ -29,6 +29,9 @@ pub struct LogView {
     pub history_id: u32,
     /// The epoch with which that log began on empty disks.
     pub first_epoch: Epoch,
+    /// The committed epochs before its last committed one, oldest first. Release 0.3.0 states none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ended_epochs: Vec<Epoch>,
     /// Whether the replica has proof that its disk is current.
     pub is_proven: bool,
     /// The version of the replica's newest shard map.

@@ -67,6 +67,13 @@ pub const LOST_RECORDS_PROBLEM: &str = "saved_records_lost";
 /// records which may have been saved.
 pub const LOST_TAIL_PROBLEM: &str = "log_replica_keeps_records";
 
+/// The kind of the problem of a log that lacks a shard map which a page server has followed.
+pub const LOST_MAP_PROBLEM: &str = "shard_map_ahead_of_log";
+
+/// The kind of the problem of a replica whose epoch a forced recovery has ended, without beginning
+/// the next.
+pub const INTERRUPTED_RECOVERY_PROBLEM: &str = "recovery_interrupted";
+
 /// Names a batch by its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchId {
@@ -267,6 +274,22 @@ pub struct FetchEntry {
 }
 define_method!(FetchEntry, "fetch_entry", Node, LogPoint);
 
+/// Asks a page server for the lineage that each of its workers has stored.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetStoredLineages {}
+define_method!(GetStoredLineages, "get_stored_lineages", Admin, Vec<Option<Lineage>>);
+
+/// Makes a replica without a leader drop records that a later leader has replaced. It refuses to drop
+/// one that it knows to be saved.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiscardTail {
+    /// The end of its log, as the caller has checked it.
+    pub checked_end: LogPoint,
+    /// The end of the last record to keep.
+    pub position: Position,
+}
+define_method!(DiscardTail, "discard_tail", Admin, ());
+
 /// Gives a replica the shard map from which the next epoch continues, unless the log has a newer
 /// one. The map of a surviving log may name copies that have since been dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -276,7 +299,7 @@ pub struct OfferShardMap {
 }
 define_method!(OfferShardMap, "offer_shard_map", Admin, ());
 
-/// Lets a replica follow the epoch that [`ForceTrust`] on other replicas begins.
+/// Ends a replica's epoch, and lets it follow the one that [`ForceTrust`] begins. It is idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinRecovery {
     /// The highest term of any replica.
@@ -290,13 +313,17 @@ pub struct JoinRecovery {
 }
 define_method!(JoinRecovery, "join_recovery", Admin, ());
 
-/// Makes a replica trust its disk without proof. It can lose saved records.
+/// Makes a replica that has joined a recovery trust its disk without proof, and lets its process begin
+/// the next epoch. It can lose saved records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ForceTrust {
     /// The highest term at the end of any log that the caller has checked. A replica whose log has a
     /// later one refuses, so that a delayed copy begins no further epoch.
     #[serde(default)]
     pub last_term: Option<Term>,
+    /// The [`ReplicaStatus::incarnation`] that has got the [`OfferShardMap`]. Any other process refuses.
+    #[serde(default)]
+    pub incarnation: Option<u64>,
 }
 define_method!(ForceTrust, "force_trust", Admin, ());
 

@@ -57,6 +57,9 @@ pub struct ReportProgress {
     pub saved: Position,
     /// The epoch of the log to which its positions refer.
     pub epoch: Epoch,
+    /// The epochs from which `epoch` descends, oldest first. Release 0.3.0 states none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ended_epochs: Vec<Epoch>,
     /// Whether the worker holds records that are not part of the current log.
     pub is_diverged: bool,
     /// The origin of `received`, if it is diverged.

@@ -11,7 +11,7 @@ use super::host::{Process, encode_batch};
 #[derive(Default)]
 pub struct AppendChecker {
     /// The number of each acknowledged batch, by its epoch and its start. All have the same length.
-    batches: BTreeMap<(Epoch, Position), u64>,
+    pub batches: BTreeMap<(Epoch, Position), u64>,
     /// The epochs that must acknowledge nothing more.
     pub ended_epochs: BTreeSet<Epoch>,
 }

@@ -11,6 +11,8 @@ mod operator;
 mod power_loss;
 mod random_run;
 #[cfg(test)]
+mod rollback;
+#[cfg(test)]
 mod scenarios;
 
 use std::collections::BTreeMap;
@@ -56,6 +58,13 @@ struct Site {
 impl Site {
     /// Returns a cluster that has acknowledged an append.
     fn start(seed: u64, replica_count: u32, has_archive: bool, is_traced: bool) -> Self {
+        let mut site = Self::create(seed, replica_count, has_archive, is_traced);
+        site.wait_until_healthy();
+        site
+    }
+
+    /// Returns a cluster whose processes have just started on empty disks.
+    fn create(seed: u64, replica_count: u32, has_archive: bool, is_traced: bool) -> Self {
         let create_replica = |id| LogReplicaConfig {
             id: ReplicaId(id),
             address: format!("first-host-{id}:1"),
@@ -86,7 +95,6 @@ impl Site {
             is_traced,
         };
         site.members.clone().into_iter().for_each(|index| site.start_process(index));
-        site.wait_until_healthy();
         site
     }
 

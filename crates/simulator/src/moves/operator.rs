@@ -1,16 +1,15 @@
 //! What an operator does to hosts, and what `log replace-replica` and `log force-recover` do.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
-use surgepage_log::{RecoveryAddresses, Replica, Request, has_quorum, select_forced_replicas};
+use surgepage_log::{RecoveryAddresses, RecoveryPlan, RecoveryStep, Replica, ReplicaLog, Request};
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::discovery::{MoveReplica, MovedReplica};
 
 use super::Site;
 use super::host::{Host, OPERATOR_TOKEN};
+use crate::operator::forced_recovery::build_recovery_plan;
 
 /// How long `log replace-replica` tries.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,6 +23,7 @@ pub enum CommandError {
     NotRunning,
     HasQuorum,
     ArchiveHasMore,
+    StepRefused,
 }
 
 impl Site {
@@ -114,21 +114,40 @@ impl Site {
         Err(CommandError::NoQuorum)
     }
 
+    pub(super) fn read_recovery_plan(&self, hosts: &[usize]) -> Result<RecoveryPlan, CommandError> {
+        let replicas = hosts.iter().map(|index| self.get_replica(*index));
+        replicas
+            .collect::<Option<Vec<_>>>()
+            .map(build_recovery_plan)
+            .ok_or(CommandError::NotRunning)
+    }
+
+    /// Sends `steps` to `hosts`, which are in id order, until one fails.
+    pub(super) fn run_recovery_steps(
+        &mut self,
+        hosts: &[usize],
+        steps: impl IntoIterator<Item = RecoveryStep>,
+    ) -> Result<(), CommandError> {
+        steps.into_iter().try_for_each(|(id, request)| {
+            self.write_trace(format_args!("replica {id} gets {request:?}"));
+            let replica = self.get_replica_mut(hosts[id.0 as usize]);
+            let result = replica.ok_or(CommandError::NotRunning)?.handle_recovery_request(request);
+            result.map_err(|_| CommandError::StepRefused)
+        })
+    }
+
     /// Begins an epoch on `hosts`, which have one of each id, and makes them the members.
     pub(super) fn force_recovery(
         &mut self,
         hosts: &[usize],
         are_old_replicas_stopped: bool,
     ) -> Result<(), CommandError> {
-        let replicas = hosts.iter().map(|&index| Some((index, self.get_replica(index)?)));
-        let mut replicas = replicas.collect::<Option<Vec<_>>>().ok_or(CommandError::NotRunning)?;
-        let statuses = replicas.iter().map(|(index, replica)| (*index, replica.get_status()));
-        let statuses = BTreeMap::from_iter(statuses);
-        if has_quorum(statuses.values().map(|status| status.disk_trust), hosts.len(), false) {
+        let plan = self.read_recovery_plan(hosts)?;
+        if !plan.is_needed() {
             return Err(CommandError::HasQuorum);
         }
-        let locations =
-            replicas.iter().map(|(index, replica)| (statuses[index].id, replica.get_location()));
+        let replicas = hosts.iter().filter_map(|index| self.get_replica(*index));
+        let locations = replicas.map(|replica| (replica.get_status().id, replica.get_location()));
         let addresses = RecoveryAddresses::new(&locations.collect(), &[]);
         if addresses.old_replicas.iter().any(|entry| self.is_answering(entry)) {
             return Err(CommandError::OldReplicaAnswers);
@@ -136,26 +155,12 @@ impl Site {
         if !addresses.old_replicas.is_empty() && !are_old_replicas_stopped {
             return Err(CommandError::NeedsStatement);
         }
-        replicas.sort_by_key(|(index, _)| {
-            Reverse((statuses[index].last_term, statuses[index].last_index))
-        });
-        let (lineage, end) =
-            (replicas[0].1.compute_end_lineage(), statuses[&replicas[0].0].log_end);
-        if !self.archive.is_prefix_of(&lineage, end) {
+        let ReplicaLog { status, lineage } = plan.get_survivor();
+        if !self.archive.is_prefix_of(lineage, status.log_end) {
             return Err(CommandError::ArchiveHasMore);
         }
-        let order = Vec::from_iter(replicas.into_iter().map(|(index, _)| index));
-        let highest_term = statuses.values().map(|status| status.term).max().unwrap_or_default();
-        let mut trust_levels = Vec::new();
-        for &index in &order {
-            let replica = self.get_replica_mut(index).expect("it runs");
-            replica.join_recovery(highest_term).expect("the term is in range");
-            replica.merge_moves(&addresses.new_replicas);
-            trust_levels.push(statuses[&index].disk_trust);
-        }
-        for rank in select_forced_replicas(&trust_levels) {
-            self.get_replica_mut(order[rank]).expect("it runs").force_trust();
-        }
+        self.run_recovery_steps(hosts, plan.list_join_steps(&addresses.new_replicas))?;
+        self.run_recovery_steps(hosts, self.read_recovery_plan(hosts)?.list_trust_steps(None))?;
         self.record_event("forced recovery");
         self.members = hosts.to_vec();
         for (replica, moved) in self.config.log_replicas.iter_mut().zip(addresses.new_replicas) {

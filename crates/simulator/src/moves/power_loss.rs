@@ -137,8 +137,11 @@ fn returning_replica_keeps_a_last_batch_that_its_disk_does_not_show_as_saved() {
         kept_count += 1;
         assert!(site.has_problem(LOST_TAIL_PROBLEM), "seed {seed}");
         assert!(site.get_replica(lost).unwrap().check_proven().is_err());
-        site.wait_for_append(&survivors);
+        let append_count = site.count_appends(&HOSTS);
+        site.run_for(SETTLING_DURATION);
+        assert_eq!(site.count_appends(&HOSTS), append_count, "seed {seed}");
         site.stop_process(lost);
+        site.wait_for_append(&survivors);
         site.hosts[lost].disk.lock_state().files.clear();
         site.start_process(lost);
         site.check_final_state();

@@ -54,7 +54,7 @@ impl Site {
         }
     }
 
-    fn heal_faults(&mut self) {
+    pub(super) fn heal_faults(&mut self) {
         self.hosts.iter_mut().for_each(|host| host.partition = 0);
         self.set_archive_reachable(true);
         self.members.clone().into_iter().for_each(|index| self.start_process(index));

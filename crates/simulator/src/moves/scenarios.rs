@@ -455,6 +455,36 @@ fn new_epoch_serves_although_a_lost_segment_precedes_the_change_of_the_owner() {
 }
 
 #[test]
+fn disk_of_an_ended_epoch_takes_no_term_from_a_replica_that_copies_the_log() {
+    run_scenario(5, false, |site| {
+        site.stop_hosts(&[0, 1, 2, 3, 4]);
+        let config = site.config.clone();
+        let old_disk = site.add_host(&config, 4, Some(4));
+        for index in 2..5 {
+            site.hosts[index].disk = Default::default();
+        }
+        site.restart_hosts(&[0, 1, 2, 3, 4]);
+        site.force_recovery(&[0, 1, 2, 3, 4], false).unwrap();
+        site.accept_loss_beyond_survivor(0);
+        site.wait_until_healthy();
+        site.stop_hosts(&[3, 4]);
+        site.hosts[3].disk = Default::default();
+        site.start_process(old_disk);
+        let old_term = site.get_replica(old_disk).unwrap().get_status().term;
+        // The empty replica learns the term, and then hears only the old disk.
+        site.start_process(3);
+        site.run_until("it has a term", |site| {
+            site.get_replica(3).unwrap().get_status().term > old_term
+        });
+        site.isolate_hosts(&[3, old_disk]);
+        site.run_for(REFUSAL_DURATION);
+        assert_eq!(site.get_replica(old_disk).unwrap().get_status().term, old_term);
+        site.stop_process(old_disk);
+        site.heal_faults();
+    });
+}
+
+#[test]
 fn lagging_replica_stores_no_refusal_after_a_recovery() {
     run_scenario(3, true, |site| {
         site.move_all_at_once();

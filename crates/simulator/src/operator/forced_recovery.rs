@@ -3,11 +3,10 @@
 //! The command is also needed when one disk is stale and too many others are unproven. It must then
 //! lose nothing.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use surgepage_format::Position;
-use surgepage_log::{has_quorum, select_forced_replicas};
+use surgepage_log::{RecoveryPlan, RecoveryStep, Replica, ReplicaLog, has_quorum};
 use surgepage_protocol::control::page_server::WorkerStatus;
 
 use crate::faults::{cancel_disk_errors, heal_faults, remove_previous_hosts};
@@ -36,6 +35,15 @@ pub enum ForcedRecovery {
     /// The wiped replicas copy the log.
     Recovering,
     Finished,
+}
+
+/// Returns the plan of `log force-recover` for all `replicas` of a log.
+pub fn build_recovery_plan<'a>(replicas: impl IntoIterator<Item = &'a Replica>) -> RecoveryPlan {
+    let read_log = |replica: &Replica| ReplicaLog {
+        status: replica.get_status(),
+        lineage: replica.compute_end_lineage(),
+    };
+    RecoveryPlan::new(replicas.into_iter().map(read_log).collect())
 }
 
 /// Returns whether every replica runs, and together they are no quorum.
@@ -160,11 +168,9 @@ fn force_recovery(
         servers.iter().map(ServerMachine::get_status).collect::<Option<_>>()?;
     let processes = replicas.iter_mut().map(|machine| Some(&mut machine.process.as_mut()?.replica));
     let mut replicas: Vec<_> = processes.collect::<Option<_>>()?;
-    replicas.sort_by_key(|replica| {
-        let end = replica.get_log().get_end();
-        Reverse((end.term, end.index))
-    });
-    let (log_end, lineage) = (replicas[0].get_log().get_end(), replicas[0].compute_end_lineage());
+    let plan = build_recovery_plan(replicas.iter().map(|replica| &**replica));
+    let survivor = &replicas[plan.get_survivor().status.id.0 as usize];
+    let (log_end, lineage) = (survivor.get_log().get_end(), survivor.compute_end_lineage());
     world.write_trace(format_args!("forced recovery from {log_end:?} of {:?}", log.get_commit()));
     world.count_occurrence("forced recovery");
     let mut maps = Vec::new();
@@ -178,21 +184,15 @@ fn force_recovery(
             server.discard_files(world);
         }
     }
-    if let Some(map) = maps.iter().filter(|map| map.version > 0).max_by_key(|map| map.version) {
-        for replica in &mut replicas {
-            replica.offer_shard_map((**map).clone()).expect("the map is this cluster's");
+    let map = maps.iter().filter(|map| map.version > 0).max_by_key(|map| map.version);
+    let mut run_steps = |steps: Vec<RecoveryStep>| {
+        for (id, request) in steps {
+            replicas[id.0 as usize].handle_recovery_request(request).expect("no fault intervenes");
         }
-    }
-    let highest_term =
-        replicas.iter().map(|replica| replica.get_status().term).max().unwrap_or_default();
-    for replica in &mut replicas {
-        replica.join_recovery(highest_term).expect("the term is in range");
-    }
-    let trust_levels =
-        Vec::from_iter(replicas.iter().map(|replica| replica.get_status().disk_trust));
-    select_forced_replicas(&trust_levels)
-        .into_iter()
-        .for_each(|index| replicas[index].force_trust());
+        build_recovery_plan(replicas.iter().map(|replica| &**replica))
+    };
+    let plan = run_steps(plan.list_join_steps(&[]));
+    run_steps(plan.list_trust_steps(map.map(|map| &**map)));
     log.end_epoch(log_end);
     Some(log_end.position)
 }

@@ -402,7 +402,7 @@ fn mark_as_diverged(state: &mut SharedState, reason: &str) {
         tracing::error!(
             worker = state.id.index,
             reason,
-            "refusing all reads; restart this page server on an empty directory"
+            "refusing all reads; keep the files of this page server, and run `surgepage status`"
         );
     }
 }

@@ -80,6 +80,7 @@ impl<H: Host> Worker<H> {
             oldest_readable: self.get_oldest_readable(),
             saved: state.log.saved,
             epoch: state.log.lineage.get_epoch(),
+            ended_epochs: state.log.lineage.list_ended_epochs(),
             is_diverged,
             diverged_origin: is_diverged
                 .then(|| state.find_received_origin())
@@ -177,7 +178,8 @@ impl<H: Host> Worker<H> {
     fn list_problems(&self) -> Vec<Problem> {
         let mut problems = Vec::new();
         if self.state.readiness == Readiness::Diverged {
-            let cause = "its records are not part of this log; restart it on an empty directory";
+            let cause = "its records are not part of this log, and it may have their last copy; keep \
+                         its files, and see docs/runbooks.md";
             problems.push(Problem::new("store_diverged", Impact::Diverged, cause));
         }
         if let Some(reason) = &self.state.assignment.rebuild_reason {

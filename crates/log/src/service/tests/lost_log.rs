@@ -1,8 +1,12 @@
 //! A leader on an older disk, and the processes that know of the records that it lacks.
 
-use surgepage_protocol::control::log::{BatchId, ConfirmAppend, DiskTrust, LOST_RECORDS_PROBLEM};
+use surgepage_protocol::control::log::{
+    BatchId, ConfirmAppend, DiskTrust, INTERRUPTED_RECOVERY_PROBLEM, LOST_RECORDS_PROBLEM,
+};
 
 use super::*;
+use crate::tests::{force_trust, join_recovery};
+use crate::{RecoveryPlan, ReplicaLog};
 
 /// Returns the leader that starts from the state of `replica` without its high-water mark.
 fn reboot_leader(replica: &Replica) -> Replica {
@@ -73,7 +77,9 @@ fn older_disk_gives_no_position_once_a_late_writer_or_worker_has_reported() {
             assert!(problems.iter().any(|problem| problem.kind == LOST_RECORDS_PROBLEM));
 
             let mut older = reboot_leader(&older);
-            older.force_trust();
+            let term = older.get_status().term;
+            join_recovery(&mut older, term);
+            force_trust(&mut older);
             run_timers(&mut older, Duration::from_secs(3)..Duration::from_secs(6));
             assert_ne!(older.get_epoch(), replica.get_epoch());
             assert!(gives_position_after(&mut older, request));
@@ -98,4 +104,77 @@ fn report_of_a_retained_batch_stops_no_rebooted_log() {
             assert!(gives_position_after(&mut replica, request));
         }
     }
+}
+
+/// Returns the report of a worker that follows `replica`, and has received nothing.
+fn create_report(replica: &Replica) -> ReportProgress {
+    let lineage = replica.compute_end_lineage();
+    let (epoch, ended_epochs) = (lineage.get_epoch(), lineage.list_ended_epochs());
+    ReportProgress { epoch, ended_epochs, ..ReportProgress::default() }
+}
+
+/// Returns the leader of the epoch that a forced recovery begins from the state of `replica`.
+fn recover_leader(replica: &Replica) -> Replica {
+    let mut replica = reboot_leader(replica);
+    let term = replica.get_status().term;
+    join_recovery(&mut replica, term);
+    force_trust(&mut replica);
+    run_timers(&mut replica, Duration::from_secs(3)..Duration::from_secs(6));
+    replica
+}
+
+fn has_problem(replica: &Replica, kind: &str) -> bool {
+    replica.get_status().problems.iter().any(|problem| problem.kind == kind)
+}
+
+#[test]
+fn worker_or_replica_of_a_later_epoch_stops_the_log() {
+    for is_worker in [false, true] {
+        let (mut replica, _) = start_leader();
+        let later = recover_leader(&replica);
+        if is_worker {
+            let _ = call_leader(&mut replica, Request::ReportProgress(create_report(&later)));
+        } else {
+            replica.handle_peer_view(ReplicaId(1), &later.build_log_view());
+        }
+        call_leader(&mut replica, Request::GetSavedPosition).unwrap_err();
+        assert!(has_problem(&replica, LOST_RECORDS_PROBLEM));
+        let map = replica.get_shard_map().unwrap().decode_map().unwrap();
+        let request = Request::ReplaceShardMap(ShardMap { version: 2, ..map }.into());
+        call_leader(&mut replica, request).unwrap_err();
+    }
+}
+
+#[test]
+fn worker_of_an_ended_epoch_stops_no_rebooted_log() {
+    let (replica, _) = start_leader();
+    let report = ReportProgress { received: Position(1000), ..create_report(&replica) };
+    let mut later = reboot_leader(&recover_leader(&replica));
+    call_leader(&mut later, Request::ReportProgress(report)).unwrap_err();
+    call_leader(&mut later, Request::GetSavedPosition).unwrap();
+    assert!(has_problem(&later, "store_diverged"));
+}
+
+#[test]
+fn shard_map_that_the_log_lacks_allows_a_forced_recovery() {
+    let (mut replica, _) = start_leader();
+    for (shard_map_version, expected) in [(1, false), (2, true)] {
+        let report = ReportProgress { shard_map_version, ..create_report(&replica) };
+        call_leader(&mut replica, Request::ReportProgress(report)).unwrap();
+        let log =
+            ReplicaLog { status: replica.get_status(), lineage: replica.compute_end_lineage() };
+        assert_eq!(RecoveryPlan::new(vec![log]).is_needed(), expected);
+    }
+}
+
+#[test]
+fn replica_that_restarts_in_a_forced_recovery_begins_no_epoch() {
+    let (mut replica, _) = start_leader();
+    let term = replica.get_status().term;
+    join_recovery(&mut replica, term);
+    force_trust(&mut replica);
+    run_until_idle(&mut replica);
+    let restarted = reboot_leader(&replica);
+    assert!(!restarted.is_leader() && has_problem(&restarted, INTERRUPTED_RECOVERY_PROBLEM));
+    assert!(recover_leader(&restarted).is_leader());
 }

@@ -1,19 +1,25 @@
 //! `surgepage log force-recover`.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use surgepage_client::{Client, ClusterConfig, ClusterStatus, NodeStatus};
+use surgepage_client::{Client, ClientError, ClusterConfig};
 use surgepage_format::Position;
-use surgepage_log::{has_quorum, select_forced_replicas};
+use surgepage_log::{RecoveryPlan, RecoveryRequest, RecoveryStep, ReplicaLog};
+use surgepage_protocol::control::discovery::MovedReplica;
 use surgepage_protocol::control::log::{
-    DiskTrust, ForceTrust, GetLineage, JoinRecovery, LOST_RECORDS_PROBLEM, OfferShardMap,
-    ReplicaStatus,
+    GetLineage, GetReplicaStatus, GetSavedPosition, SavedPosition,
 };
-use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
+use surgepage_protocol::shard::ShardMap;
+use tokio::time::{sleep, timeout};
 
-use super::recovery_checks::{check_archive, check_page_servers};
+use super::recovery_checks::{check_archive, check_page_servers, read_worker_logs};
 use super::replica_addresses::{announce_moves, plan_recovered_table};
 use crate::arguments::{ClientArguments, OutputArguments};
+
+/// How often the replicas are read, until the new epoch has begun.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Continue from the longest surviving log, when too few log disks are known to be current
 ///
@@ -22,14 +28,15 @@ use crate::arguments::{ClientArguments, OutputArguments};
 /// log can recover unaided, or if a page server or the archive holds log that the survivors lack. It
 /// asks you to empty such a page server only if its shards can be rebuilt. If the archive is lost,
 /// run `archive create` first. Each replica gets the address at which it runs, so this also moves
-/// most replicas at once.
+/// most replicas at once. If the command is interrupted, run it again.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage log force-recover --cluster cluster.toml \
                         --accept-loss-after 52428800")]
 pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// The end of the surviving log. Without it, the command only checks, and names that position
+    /// The position after which saved records may be lost. Without it, the command only checks, and
+    /// names that position
     #[arg(long, value_name = "POSITION")]
     accept_loss_after: Option<Position>,
     /// Confirm that each log replica with a new address has stopped for good at its old one
@@ -46,50 +53,115 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.client.create_client()?;
     // The recovery is for the replicas of this file, and other nodes may list earlier addresses.
     client.ignore_replica_moves();
-    let status = client.get_cluster_status().await;
-    let (replicas, lineage) = check_replicas(&client, &status).await?;
+    let mut plan = read_checked_plan(&client).await?;
     let table = plan_recovered_table(&client, arguments.are_old_replicas_stopped).await?;
-    let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
-    let archive = check_archive(&client, replicas[0]).await?;
-    let newest_map = check_page_servers(
-        &client,
-        replicas[0],
-        &lineage,
-        archive.as_ref(),
-        arguments.are_old_page_servers_stopped,
-    )
-    .await?;
+    let archive = check_archive(&client, plan.get_survivor()).await?;
+    let workers = read_worker_logs(&client).await;
+    if let Some(start) = plan.find_replaced_start(&workers) {
+        let (id, intact_end) = (plan.get_survivor().status.id, plan.find_intact_end(&workers));
+        ensure!(
+            arguments.accept_loss_after.is_some_and(|end| (intact_end..=start).contains(&end)),
+            "the records that were saved after position {start} differ from the end of the surviving \
+             log, on log replica {id}. They are lost, unless you put back a lost log disk; to \
+             continue, add --accept-loss-after {intact_end}"
+        );
+        run_steps(&client, plan.list_discard_steps(&workers)).await?;
+        plan = read_checked_plan(&client).await?;
+    }
+    let (survivor, intact_end) = (plan.get_survivor(), plan.find_intact_end(&workers));
+    let are_servers_stopped = arguments.are_old_page_servers_stopped;
+    let newest_map =
+        check_page_servers(&client, survivor, intact_end, archive.as_ref(), are_servers_stopped)
+            .await?;
+    let (id, log_end) = (survivor.status.id, survivor.status.log_end);
     ensure!(
         archive.is_some() || client.get_config().archive.is_none(),
         "the archive is missing, and may hold log after the surviving log's end {log_end}; mount it, \
          or if it is lost, run `surgepage archive create` first"
     );
     ensure!(
-        arguments.accept_loss_after == Some(log_end),
-        "log replica {survivor} has the longest log, and any record saved after its end is lost; to \
-         continue, add --accept-loss-after {log_end}"
+        arguments.accept_loss_after.is_some_and(|end| (intact_end..=log_end).contains(&end)),
+        "log replica {id} has the longest log, which ends at {log_end} and continues whole. Any \
+         record saved after position {intact_end} may be missing from it; to continue, add \
+         --accept-loss-after {intact_end}"
     );
-    if let Some(map) = newest_map {
-        let offer = OfferShardMap { map };
-        for replica in &replicas {
-            client.call_replica(replica.id, &offer).await?;
+    let saved = begin_epoch(&client, &plan, &table, newest_map.as_ref()).await?;
+    arguments.output.print(&json!({"survivor": id, "saved": saved}), |_| {
+        format!("The log continues from replica {id}, and is saved up to position {saved}.")
+    })
+}
+
+/// Continues the log of `checked_plan` in a new epoch, and returns its saved position.
+async fn begin_epoch(
+    client: &Client,
+    checked_plan: &RecoveryPlan,
+    table: &[MovedReplica],
+    map: Option<&ShardMap>,
+) -> anyhow::Result<Position> {
+    let run_all_steps = async |plan: &RecoveryPlan| {
+        run_steps(client, plan.list_join_steps(table)).await?;
+        announce_moves(client.get_config(), table.to_vec()).await?;
+        let plan = timeout(client.get_timeout(), wait_until_joined(client, plan)).await??;
+        ensure!(plan.continues_log(checked_plan), "the surviving log has changed since its check");
+        anyhow::Ok(run_steps(client, plan.list_trust_steps(map)).await?)
+    };
+    let mut step_result = run_all_steps(checked_plan).await;
+    // Only a process's memory has its permission to begin the epoch.
+    let repeat_after_restarts = async {
+        let mut previous_plan = checked_plan.clone();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let Ok(plan) = read_plan(client).await else { continue };
+            if plan.has_later_term(checked_plan) || !plan.has_restarted_replica(&previous_plan) {
+                continue;
+            }
+            if !plan.continues_log(checked_plan) {
+                return;
+            }
+            step_result = run_all_steps(&plan).await;
+            previous_plan = plan;
+        }
+    };
+    let wait_for_epoch = async {
+        let SavedPosition { position, epoch } = client.call_leader(&GetSavedPosition {}).await?;
+        // The previous epoch may still serve if the first step has failed.
+        let previous_epoch = checked_plan.get_survivor().lineage.get_epoch();
+        ensure!(epoch != previous_epoch, "the log is still in epoch {epoch}");
+        Ok(position)
+    };
+    let result = tokio::select! {
+        result = wait_for_epoch => result,
+        () = repeat_after_restarts => {
+            bail!("a log replica has restarted with another log; run the command again")
+        }
+    };
+    result.map_err(|error| step_result.err().unwrap_or(error)).context(
+        "the forced recovery has not finished; check `surgepage status`, and run the command again",
+    )
+}
+
+/// Returns a new plan, once every disk has stored the steps by which `plan` ends the epoch.
+async fn wait_until_joined(client: &Client, plan: &RecoveryPlan) -> anyhow::Result<RecoveryPlan> {
+    loop {
+        let joined_plan = read_plan(client).await?;
+        if joined_plan.has_joined(plan) {
+            return Ok(joined_plan);
+        }
+        ensure!(!joined_plan.has_restarted_replica(plan), "a log replica has restarted");
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn run_steps(client: &Client, steps: Vec<RecoveryStep>) -> Result<(), ClientError> {
+    for (id, request) in steps {
+        match &request {
+            RecoveryRequest::DiscardTail(request) => client.call_replica(id, request).await?,
+            RecoveryRequest::Join(request) => client.call_replica(id, request).await?,
+            RecoveryRequest::OfferShardMap(request) => client.call_replica(id, request).await?,
+            RecoveryRequest::ForceTrust(request) => client.call_replica(id, request).await?,
         }
     }
-    let highest_term = replicas.iter().map(|replica| replica.term).max().unwrap_or_default();
-    let last_term = Some(replicas[0].last_term);
-    let request = JoinRecovery { highest_term, last_term, replicas: table };
-    for replica in &replicas {
-        client.call_replica(replica.id, &request).await?;
-    }
-    announce_moves(client.get_config(), request.replicas).await?;
-    let trust_levels = Vec::from_iter(replicas.iter().map(|replica| replica.disk_trust));
-    for index in select_forced_replicas(&trust_levels) {
-        client.call_replica(replicas[index].id, &ForceTrust { last_term }).await?;
-    }
-    let saved = client.get_saved_position().await?;
-    arguments.output.print(&json!({"survivor": survivor, "saved": saved}), |_| {
-        format!("The log continues from replica {survivor}, and is saved up to position {saved}.")
-    })
+    Ok(())
 }
 
 /// Returns the start of the log that a forced recovery would continue, for a new archive. It fails if
@@ -97,113 +169,29 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 pub async fn find_surviving_log_start(config: &ClusterConfig) -> anyhow::Result<Position> {
     let client = &Client::new(config)?;
     client.ignore_replica_moves();
-    let status = &client.get_cluster_status().await;
-    let (replicas, _) = check_replicas(client, status).await?;
-    check_archive(client, replicas[0]).await?;
-    Ok(replicas[0].trimmed)
+    let plan = read_checked_plan(client).await?;
+    check_archive(client, plan.get_survivor()).await?;
+    Ok(plan.get_survivor().status.trimmed)
 }
 
-/// Fails unless the replicas hold one log, which needs a forced recovery. Returns the result of
-/// [`rank_replicas`], and the lineage of the first.
-async fn check_replicas<'a>(
-    client: &Client,
-    status: &'a ClusterStatus,
-) -> anyhow::Result<(Vec<&'a ReplicaStatus>, Lineage)> {
-    let replicas = rank_replicas(status)?;
-    let &ReplicaStatus { id: survivor, log_end, .. } = replicas[0];
-    let lineage = client.call_replica(survivor, &GetLineage {}).await?;
-    let mut diverged_replica = None;
-    for replica in &replicas[1..] {
-        let &&ReplicaStatus { id, log_end: other_end, .. } = replica;
-        let other_lineage = client.call_replica(id, &GetLineage {}).await?;
-        // An emptied replica has an ended epoch until it has copied the start of the current one.
-        if other_end < log_end && is_partial_copy(replica, &other_lineage, &lineage) {
-            continue;
-        }
-        let epoch = other_lineage.get_epoch();
-        let obsolete_replica = if lineage.includes_epoch(epoch) {
-            format!("log replica {id}, whose epoch has ended,")
-        } else {
-            "the one whose log is obsolete".to_owned()
+/// Fails unless the replicas hold one log, which needs a forced recovery.
+async fn read_checked_plan(client: &Client) -> anyhow::Result<RecoveryPlan> {
+    let plan = read_plan(client).await?;
+    plan.check_logs()?;
+    Ok(plan)
+}
+
+async fn read_plan(client: &Client) -> anyhow::Result<RecoveryPlan> {
+    let mut replicas = Vec::new();
+    for id in client.get_config().log_replicas.iter().map(|replica| replica.id) {
+        let read_log = async {
+            let status = client.call_replica(id, &GetReplicaStatus {}).await?;
+            anyhow::Ok(ReplicaLog {
+                status,
+                lineage: client.call_replica(id, &GetLineage {}).await?,
+            })
         };
-        ensure!(
-            [ANY_EPOCH, lineage.get_epoch()].contains(&epoch),
-            "log replicas {survivor} and {id} hold logs of different epochs, which end at {log_end} \
-             and {other_end}; restart {obsolete_replica} on an empty data directory first"
-        );
-        if let Some(origin) = other_lineage.find_origin(other_end)
-            && (other_end > log_end || !lineage.contains_history(other_end, origin))
-        {
-            diverged_replica = Some((id, other_end));
-        }
+        replicas.push(read_log.await.with_context(|| format!("log replica {id} must be running"))?);
     }
-    let mut problems = replicas.iter().flat_map(|replica| &replica.problems);
-    ensure!(
-        problems.any(|problem| problem.kind == LOST_RECORDS_PROBLEM)
-            || !has_quorum(
-                replicas.iter().map(|replica| replica.disk_trust),
-                replicas.len(),
-                false
-            ),
-        "enough log disks have survived: the log service needs no forced recovery"
-    );
-    // The highest term can be that of older disks, which have elected a leader since.
-    if let Some((id, other_end)) = diverged_replica {
-        bail!(
-            "log replica {id} holds records up to position {other_end} that log replica {survivor} \
-             lacks, although its last entry is older. If the disk of {survivor} is an older copy, \
-             those records are saved, so restart {survivor} on an empty data directory first; \
-             otherwise do that with {id}"
-        );
-    }
-    Ok((replicas, lineage))
-}
-
-/// Returns whether `replica`, which has `own_lineage`, is known to have copied a prefix of a longer log
-/// with `lineage`: the leader of its last entry has also written the next record there.
-fn is_partial_copy(replica: &ReplicaStatus, own_lineage: &Lineage, lineage: &Lineage) -> bool {
-    let next_origin = lineage.find_origin(replica.log_end + 1);
-    // A trusted disk would count towards a quorum, although it ignores replicas of a later epoch.
-    replica.disk_trust == DiskTrust::Stale
-        && next_origin.is_some_and(|origin| own_lineage.get_newest_origin() == Some(origin))
-}
-
-/// Returns the replicas by their logs, the most up-to-date first.
-fn rank_replicas(status: &ClusterStatus) -> anyhow::Result<Vec<&ReplicaStatus>> {
-    let replicas = status.log_replicas.iter().map(|NodeStatus { id, status, error, .. }| {
-        let reason = error.as_deref().unwrap_or_default();
-        status.as_ref().with_context(|| format!("log replica {id} must be running: {reason}"))
-    });
-    let mut replicas = replicas.collect::<anyhow::Result<Vec<_>>>()?;
-    replicas.sort_by_key(|replica| std::cmp::Reverse((replica.last_term, replica.last_index)));
-    Ok(replicas)
-}
-
-#[cfg(test)]
-mod tests {
-    use surgepage_protocol::lineage::Origin;
-    use surgepage_protocol::{Epoch, Term};
-
-    use super::*;
-
-    #[test]
-    fn log_of_an_ended_epoch_is_a_partial_copy_only_inside_its_last_term() {
-        let mut old_lineage = Lineage::default();
-        old_lineage.start_term(Position(0), Origin { epoch: Epoch(7), term: Term(1) });
-        let (mut lineage, mut lost_lineage) = (old_lineage.clone(), old_lineage.clone());
-        lineage.start_term(Position(100), Origin { epoch: Epoch(8), term: Term(1_000_001) });
-        lost_lineage.start_term(Position(50), Origin { epoch: Epoch(7), term: Term(2) });
-        for (own_lineage, log_end, disk_trust, expected) in [
-            (&old_lineage, 99, DiskTrust::Stale, true),
-            (&old_lineage, 99, DiskTrust::Proven, false),
-            // Entries without records may follow the last one that the recovery kept.
-            (&old_lineage, 100, DiskTrust::Stale, false),
-            (&old_lineage, 150, DiskTrust::Stale, false),
-            (&lost_lineage, 50, DiskTrust::Stale, false),
-        ] {
-            let log_end = Position(log_end);
-            let replica = ReplicaStatus { log_end, disk_trust, ..ReplicaStatus::default() };
-            assert_eq!(is_partial_copy(&replica, own_lineage, &lineage), expected, "{log_end}");
-        }
-    }
+    Ok(RecoveryPlan::new(replicas))
 }

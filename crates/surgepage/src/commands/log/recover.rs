@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
 use surgepage_client::{Client, ClusterStatus, NodeStatus};
-use surgepage_log::has_quorum;
+use surgepage_log::{ReplicaLog, has_quorum};
 use surgepage_protocol::control::log::{AttestDisks, DiskTrust, GetLineage, ReplicaStatus};
 use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::{NodeId, ReplicaId};
@@ -56,7 +56,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .expect("a majority survives");
     let lineage = client.call_replica(longest.id, &GetLineage {}).await?;
     check_replicas(&client, &status, longest, &lineage).await?;
-    check_archive(&client, longest).await?;
+    check_archive(&client, &ReplicaLog { status: (*longest).clone(), lineage: lineage.clone() })
+        .await?;
     check_page_servers(&client, longest, &lineage).await?;
     ensure!(
         arguments.are_disks_current,
@@ -78,7 +79,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.output.print(&json!({"saved": saved}), |_| {
         format!(
             "The log continues, and is saved up to position {saved}. It survives no further failure \
-             until you start each lost replica, or move it with `log replace-replica`."
+             until you start each lost replica, or move it with `log replace-replica`. Move its \
+             directory aside first: if it returns with records that the log lacks, writes stop."
         )
     })
 }

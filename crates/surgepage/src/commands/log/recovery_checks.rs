@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::future::join_all;
 use surgepage_archive::{Archive, ArchiveError};
 use surgepage_client::{Client, ClusterConfig};
 use surgepage_config::PageServerConfig;
 use surgepage_format::{Position, compute_checksum};
-use surgepage_log::Limits;
+use surgepage_log::{Limits, ReplicaLog, WorkerLog};
 use surgepage_page_server::has_complete_log;
 use surgepage_protocol::control::log::{
-    ComputeLogChecksum, GetLoggedShardMap, GetReplicaStatus, ReplicaStatus, VerifyEntries,
+    ComputeLogChecksum, GetLoggedShardMap, GetReplicaStatus, GetStoredLineages, ReplicaStatus,
+    VerifyEntries,
 };
 use surgepage_protocol::control::page_server::{
     GetServerStatus, GetStoredShardMap, ServerStatus, UNVERIFIED_PROBLEM,
@@ -30,11 +32,12 @@ const ARCHIVE_REPORT_TIMEOUT: Duration = Duration::from_secs(12);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Refuses to reuse positions that hold other records in the archive. Returns the archive, unless
-/// the cluster has none, or neither this process nor `survivor` finds it.
+/// Refuses to reuse positions that hold other records in the archive, and to continue a log that
+/// cannot own it. Returns the archive, unless the cluster has none, or neither this process nor
+/// `survivor` finds it.
 pub async fn check_archive(
     client: &Client,
-    survivor: &ReplicaStatus,
+    ReplicaLog { status: survivor, lineage }: &ReplicaLog,
 ) -> anyhow::Result<Option<Archive>> {
     let (config, log_end) = (client.get_config(), survivor.log_end);
     if config.archive.is_none() {
@@ -71,6 +74,14 @@ pub async fn check_archive(
         );
         start = end;
     }
+    let owner_epoch = archive.read_owner_epoch().await?;
+    ensure!(
+        lineage.includes_epoch(owner_epoch) || survivor.last_index == 0,
+        "the archive belongs to epoch {owner_epoch}, which the log of replica {} lacks; put back a \
+         disk of that epoch, or use `surgepage restore`. To continue this log instead, configure a \
+         new archive url, restart the replicas, and run `surgepage archive create` first",
+        survivor.id
+    );
     Ok(Some(archive))
 }
 
@@ -165,14 +176,14 @@ async fn verify_surviving_log(client: &Client, survivor: &ReplicaStatus) -> anyh
 }
 
 /// Checks every page server, and returns the newest shard map that one of them has followed.
-/// `archive` is the result of [`check_archive`].
+/// `archive` is the result of [`check_archive`], and no record up to `intact_end` is lost.
 ///
 /// It asks the servers of `cluster.toml`, since the surviving log may not name the newest ones. Only
 /// a server that is not in that map may be down.
 pub async fn check_page_servers(
     client: &Client,
-    survivor: &ReplicaStatus,
-    lineage: &Lineage,
+    ReplicaLog { status: survivor, lineage }: &ReplicaLog,
+    intact_end: Position,
     archive: Option<&Archive>,
     are_old_servers_stopped: bool,
 ) -> anyhow::Result<Option<ShardMap>> {
@@ -255,7 +266,27 @@ pub async fn check_page_servers(
     verify_surviving_log(client, survivor)
         .await
         .map_err(|error| anyhow!("{conflict}, and {error}"))?;
-    bail!("{conflict}; restart it on an empty data directory first")
+    bail!(
+        "{conflict}. Records saved after position {intact_end} are lost, unless you put back a lost \
+         log disk. To continue without them, keep the server's files, and restart it on an empty data directory first"
+    )
+}
+
+/// Returns what the workers of the page servers that answer have of the log.
+pub async fn read_worker_logs(client: &Client) -> Vec<WorkerLog> {
+    let read_logs = async |server: &PageServerConfig| {
+        let (status, mut connection) = query_status_at(client, server.id, &server.address).await?;
+        let lineages =
+            timeout(client.get_timeout(), connection.call(&GetStoredLineages {})).await??;
+        let logs = status.workers.into_iter().zip(lineages).filter_map(|(worker, lineage)| {
+            // A worker without an origin has skipped to its position.
+            let received = worker.received_origin.map_or(Position(0), |_| worker.received);
+            Some(WorkerLog { received, lineage: lineage? })
+        });
+        anyhow::Ok(Vec::from_iter(logs))
+    };
+    let results = join_all(client.get_config().page_servers.iter().map(read_logs)).await;
+    results.into_iter().flatten().flatten().collect()
 }
 
 /// Returns the status and the stored shard map of `server`. The inner error means that it gave no status.

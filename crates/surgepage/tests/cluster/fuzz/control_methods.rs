@@ -74,6 +74,9 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
         "declare_log_tail" => json!({"writer": 1, "position": 0, "state": [0, 0, 0, 0]}),
         "attest_disks" => json!({"incarnations": {"0": 1}}),
         "create_log" => json!({"incarnation": 1}),
+        "discard_tail" => {
+            json!({"checked_end": {"term": 1, "index": 1, "position": 1}, "position": 0})
+        }
         "join_recovery" => json!({"highest_term": 1}),
         // A valid move would take a replica out of the cluster.
         "move_replica" => json!({"replica": 9, "address": server.address, "previous_version": 7}),

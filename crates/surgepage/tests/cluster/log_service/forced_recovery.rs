@@ -251,6 +251,39 @@ async fn archived_log_after_an_upload_gap_is_refused() {
     force_recovery(&cluster, end).await.expect_error(1, "use `surgepage restore` instead");
 }
 
+#[tokio::test]
+async fn recovery_is_refused_if_the_archive_belongs_to_a_later_epoch() {
+    let cluster = start_with_archive().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    let survivor = lose_two_disks(&cluster).await;
+    let directory = cluster.get_data_directory(survivor);
+    copy_path(&directory, &directory.with_extension("ended"));
+    force_recovery(&cluster, end).await.expect_success();
+    cluster.kill_all();
+    cluster.list_replicas().into_iter().for_each(|id| cluster.wipe_replica(id));
+    fs::rename(directory.with_extension("ended"), directory).unwrap();
+    force_recovery(&cluster, end).await.expect_error(1, "the archive belongs to epoch");
+}
+
+#[tokio::test]
+async fn survivor_drops_the_tail_that_a_page_server_shows_to_be_replaced() {
+    let cluster = LogCluster::start_with(3, |config| config.is_imported = Some(false)).await;
+    let page_id = PageId::new(1, 0);
+    let survivor = append_uncommitted_batch(&cluster, &encode_write(page_id, 0, b"tail")).await;
+    let others = cluster.list_replicas().into_iter().filter(|id| *id != survivor);
+    others.for_each(|id| cluster.start_replica(id));
+    let server = NodeId::PageServer(ServerId(0));
+    cluster.cluster.start(server).unwrap();
+    let end = append_text(&cluster, b"longer than the tail").await.end;
+    cluster.connect().get_page(page_id, end).await.unwrap();
+    wipe_other_replicas(&cluster, survivor);
+    force_recovery(&cluster, end).await.expect_error(1, "add --accept-loss-after 0");
+    force_recovery(&cluster, Position(0)).await.expect_error(1, "on an empty data directory");
+    cluster.wipe(server).unwrap();
+    force_recovery(&cluster, Position(0)).await.expect_success();
+    assert_eq!(cluster.connect().get_saved_position().await.unwrap(), Position(0));
+}
+
 /// Starts every node, and waits until `survivor` reports that there is no archive.
 async fn wait_for_missing_archive(cluster: &LogCluster, survivor: ReplicaId) {
     start_at_configured_addresses(cluster).await;
@@ -331,7 +364,7 @@ async fn delayed_copy_of_a_forced_recovery_begins_no_further_epoch() {
         client
             .call_replica(survivor, &JoinRecovery { highest_term, last_term, replicas: Vec::new() })
             .await,
-        client.call_replica(survivor, &ForceTrust { last_term }).await,
+        client.call_replica(survivor, &ForceTrust { last_term, incarnation: None }).await,
     ] {
         assert!(reply.unwrap_err().to_string().contains("the log has continued"));
     }

@@ -58,7 +58,7 @@ async fn paused_page_server_publishes_no_snapshot_of_an_ended_epoch() {
             .unwrap();
     }
     for id in [survivor, other] {
-        client.call_replica(id, &ForceTrust { last_term: None }).await.unwrap();
+        client.call_replica(id, &ForceTrust { last_term: None, incarnation: None }).await.unwrap();
     }
     wait_until_archived(&client, append_records(&cluster, 2, 20).await).await;
 

@@ -129,10 +129,11 @@ async fn page_server_with_records_of_a_lost_log_is_named() {
     std::fs::rename(directory.with_extension("old"), directory).unwrap();
 
     cluster.cluster.start(server).unwrap();
-    assert_cluster_fails(&cluster, "page_server_ahead_of_log").await;
+    assert_cluster_fails(&cluster, "store_diverged").await;
+    // The server is ahead of the log, and its epoch has ended.
+    append_batch(&cluster.connect().open_writer().await.unwrap(), generate_batch(10)).await;
     cluster.kill(server);
     assert_cluster_recovers(&cluster).await;
-    append_batch(&cluster.connect().open_writer().await.unwrap(), generate_batch(10)).await;
     cluster.cluster.start(server).unwrap();
     assert_cluster_fails(&cluster, "store_diverged").await;
 }
