@@ -14,6 +14,16 @@ install_program() {
         --prefix "$cache_directory/$package" --channel conda-forge "$package=$version"
 }
 
+# Installs the oldest PostgreSQL that a node accepts, and prints the directory of its programs.
+install_oldest_postgres() {
+    local prefix="$cache_directory/postgresql-18.0"
+    # The account under which root runs PostgreSQL cannot read root's home directory.
+    ((EUID)) || prefix=/var/cache/surgepage/postgresql-18.0
+    [ -x "$prefix/bin/postgres" ] ||
+        micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge postgresql=18.0 >&2
+    echo "$prefix/bin"
+}
+
 # Runs each argument as a shell command, all at once. It fails at the end if any has failed.
 run_in_parallel() {
     printf '%s\0' "$@" | xargs --null --max-args=1 --max-procs=0 \

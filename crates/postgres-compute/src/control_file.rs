@@ -136,6 +136,13 @@ impl ControlFile {
         self.encode()
     }
 
+    /// Returns the file with `wal_level = replica`. A promotion still logs the change of level,
+    /// because of the setting in [`Self::encode_for_clean_start`].
+    pub fn encode_with_replica_level(mut self) -> Vec<u8> {
+        self.write_field(WAL_LEVEL_OFFSET, &1_u32.to_le_bytes());
+        self.encode_for_clean_start()
+    }
+
     /// Returns the file with `timeline` as its checkpoint's timeline and the previous one.
     pub fn encode_with_timeline(mut self, timeline: u32) -> Vec<u8> {
         self.write_field(TIMELINE_OFFSET, [timeline.to_le_bytes(); 2].as_flattened());

@@ -226,3 +226,11 @@ pub async fn find_last_record_end(
     log.read_wal().await?;
     Ok(log.get_record_end())
 }
+
+/// Returns a position that replay passes once it has every record up to `record_end`, except for a
+/// final segment switch. That is only a header, and a standby reads a header only after it has
+/// received a byte beyond it.
+pub fn exclude_final_switch(record_end: Position) -> Position {
+    const SWITCH_RECORD_BYTES: u64 = 24;
+    Position(record_end.0.saturating_sub(SWITCH_RECORD_BYTES))
+}

@@ -30,6 +30,7 @@ pub struct WalSummary {
     pub final_shutdown: Option<Position>,
     /// Whether `wal_level` is `minimal` at the end of the range.
     pub has_minimal_level: bool,
+    pub has_commit_at_minimal_level: bool,
     /// Whether a relation was created at that level, at which its first pages have no WAL.
     has_relation_without_wal: bool,
 }
@@ -51,7 +52,10 @@ impl WalSummary {
     fn add_record(&mut self, record_type: RecordType, record: &[u8]) {
         let xid = bytes::Buf::get_u32_le(&mut &record[4..]);
         match record_type {
-            RecordType::COMMIT => self.uncommitted_copies.retain(|_, copy_xid| *copy_xid != xid),
+            RecordType::COMMIT | RecordType::COMMIT_PREPARED => {
+                self.has_commit_at_minimal_level |= self.has_minimal_level;
+                self.uncommitted_copies.retain(|_, copy_xid| *copy_xid != xid);
+            }
             RecordType::SHUTDOWN_CHECKPOINT => {
                 for copy in std::mem::take(&mut self.uncommitted_copies).into_keys() {
                     self.abandoned_copies.extend(self.missing_databases.take(&copy));

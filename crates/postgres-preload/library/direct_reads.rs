@@ -47,7 +47,7 @@ unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut c_v
             return std::ptr::null_mut();
         }
         crate::full_page_writes::record_reload();
-        crate::server_logs::record_opened_file(file_path, CStr::from_ptr(mode));
+        crate::server_logs::record_opened_file(CStr::from_ptr(path), CStr::from_ptr(mode));
         libc::fopen(path, mode)
     }
 }

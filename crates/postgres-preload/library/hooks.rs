@@ -73,6 +73,7 @@ unsafe extern "C" fn opendir(path: *const c_char) -> *mut c_void {
         }
         file_journal::record_checkpoint_end(directory);
         slots::track_restartpoint(directory);
+        crate::checkpoint_barrier::wait_for_earlier_records(directory);
         crate::standby_names::reload_at_end_of_recovery(directory);
         crate::full_page_writes::continue_previous_state();
         redo::handle_end_of_redo(directory);

@@ -3,7 +3,8 @@
 //! Each process caches the xid below which rows are dead. On a read node that ignores the primary's
 //! slots, so the session would prune catalog rows that logical decoding needs. An invalidation
 //! message, which a process reads at each transaction start and each new lock, corrects the cache.
-//! A scan of a catalog that has already begun reads no message, and is cancelled instead.
+//! A scan that has already begun reads no message, and is cancelled instead. Any table can be a
+//! catalog through `user_catalog_table`, which only a session of its database can read.
 
 use std::collections::BTreeSet;
 use std::ffi::c_int;
@@ -15,7 +16,7 @@ use crate::libc;
 use crate::postgres::{self, Opaque};
 use crate::report::log_warning;
 
-/// How long a promotion waits for the scans of catalogs to end.
+/// How long a promotion waits for running scans to end.
 const SCAN_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// `pg_database`. Any shared relation would do.
@@ -49,31 +50,31 @@ pub fn invalidate_horizons() {
     unsafe { SendSharedInvalidMessages(&message, 1) };
 }
 
-/// Runs after [`invalidate_horizons`]. A process that is seen without a lock on any catalog reads
-/// that message before its next scan of one. An idle session ignores the cancellation.
+/// Runs after [`invalidate_horizons`]. A transaction that is seen without a lock on any relation reads
+/// that message before its next scan. An idle session ignores the cancellation.
 pub fn cancel_catalog_scans() {
     const SIGINT: c_int = 2;
-    let (deadline, mut process_ids) = (Instant::now() + SCAN_TIMEOUT, list_catalog_readers());
-    while !process_ids.is_empty() && Instant::now() < deadline {
+    let (deadline, mut readers) = (Instant::now() + SCAN_TIMEOUT, list_relation_readers());
+    while !readers.is_empty() && Instant::now() < deadline {
         std::thread::sleep(SCAN_TIMEOUT / 10);
-        process_ids = &process_ids & &list_catalog_readers();
+        readers = &readers & &list_relation_readers();
     }
-    for process_id in process_ids {
+    for (process_id, _) in readers {
         log_warning(format!(
-            "cancelling the statement of process {process_id}, whose scan of a catalog could remove \
+            "cancelling the statement of process {process_id}, whose scan could remove catalog \
              rows that a replication slot needs after the promotion"
         ));
         libc::kill(process_id.cast_signed(), SIGINT);
     }
 }
 
-fn list_catalog_readers() -> BTreeSet<u32> {
-    const FIRST_UNPINNED_OBJECT_ID: u32 = 12000;
-    let locks = crate::locks::list_locks().into_iter().filter(|lock| {
-        lock.held_modes != 0 && lock.find_relation().is_some_and(|id| id < FIRST_UNPINNED_OBJECT_ID)
-    });
-    // A prepared transaction has the id 0.
-    locks.map(|lock| lock.process_id).filter(|id| ![0, std::process::id()].contains(id)).collect()
+/// Returns the process and the virtual id of each transaction that has locked a relation.
+fn list_relation_readers() -> BTreeSet<(u32, u64)> {
+    let mut locks = crate::locks::list_locks();
+    // A prepared transaction has the process id 0.
+    locks.retain(|lock| ![0, std::process::id()].contains(&lock.process_id));
+    locks.retain(|lock| lock.held_modes != 0 && lock.find_relation().is_some());
+    locks.iter().map(|lock| (lock.process_id, lock.virtual_transaction_id)).collect()
 }
 
 /// Runs before a statement. One in an open transaction may take no new lock, and so read no message.

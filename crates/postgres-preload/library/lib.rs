@@ -13,6 +13,7 @@ mod buffers;
 mod cache;
 mod cancellation;
 mod catalog;
+mod checkpoint_barrier;
 mod configuration_check;
 mod conflict;
 mod connection;
@@ -22,6 +23,8 @@ mod dry_run;
 mod durable_files;
 mod file_journal;
 mod file_lengths;
+#[path = "../src/file_name.rs"]
+mod file_name;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/flush_queue.rs"]
 mod flush_queue;

@@ -9,7 +9,8 @@ pub struct LockInstance {
     pub tag: [u32; 4],
     pub held_modes: c_int,
     pub awaited_mode: c_int,
-    _transaction_and_wait_start: [u64; 2],
+    pub virtual_transaction_id: u64,
+    _wait_start: u64,
     pub process_id: u32,
     _leader_and_fast_path: [u32; 2],
 }

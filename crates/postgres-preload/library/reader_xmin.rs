@@ -39,6 +39,7 @@ unsafe extern "C" {
     static mut MyProc: *mut Process;
     fn BackendPidGetProc(process_id: c_int) -> *const Process;
     fn InitProcessPhase2();
+    fn InitializeSessionUserIdStandalone();
     fn pgstat_beinit();
     fn pgstat_bestart_initial();
     fn pgstat_bestart_final();
@@ -62,6 +63,7 @@ pub fn register_process() {
         }
         pgstat_beinit();
         pgstat_bestart_initial();
+        InitializeSessionUserIdStandalone();
         pgstat_bestart_final();
     }
 }

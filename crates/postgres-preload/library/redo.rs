@@ -192,14 +192,29 @@ unsafe fn adapt_record(kind: (u8, u8), xid: u32, main_data: *mut u8) -> bool {
         let is_fixed = || postgres::ArchiveRecoveryRequested && *postgres::PrimaryConnInfo == 0;
         match kind {
             STANDBY_LOCK => return !is_fixed(),
-            // The flag `subxid_overflow`.
-            RUNNING_TRANSACTIONS if is_fixed() => *main_data.add(8) = 0,
-            RUNNING_TRANSACTIONS => return !subtransactions::apply_running_transactions(main_data),
+            RUNNING_TRANSACTIONS => {
+                subtransactions::include_completed_transactions(main_data);
+                if !is_fixed() {
+                    return !subtransactions::apply_running_transactions(main_data);
+                }
+                // The flag `subxid_overflow`.
+                *main_data.add(8) = 0;
+            }
             // The location belongs to the server that wrote the WAL. An empty one is in place.
             TABLESPACE_CREATE => *main_data.add(4) = 0,
             PARAMETER_CHANGE => check_capacity_settings(&*main_data.cast()),
             SMGR_TRUNCATE => {
-                return !is_database_missing(main_data.add(4).cast::<Locator>().read());
+                const TRUNCATES_MAIN_FORK: u32 = 0x1;
+                let [block_count, .., forks] = main_data.cast::<[u32; 5]>().read();
+                let locator = main_data.add(4).cast::<Locator>().read();
+                if is_database_missing(locator) {
+                    return false;
+                }
+                // The primary's file can end with pages that no record names. Before 18.2, redo
+                // caches `block_count` as the length of a shorter file, which then never grows.
+                if forks & TRUNCATES_MAIN_FORK != 0 && block_count > 0 {
+                    extend_fork(&BufferTag { locator, fork: MAIN_FORK, block: block_count - 1 });
+                }
             }
             DATABASE_FILE_COPY => {
                 let [database, tablespace] = main_data.cast::<[u32; 2]>().read();

@@ -80,6 +80,7 @@ unsafe extern "C" fn check_object_access(
     argument: Opaque,
 ) {
     const OAT_POST_CREATE: c_int = 0;
+    const OAT_DROP: c_int = 1;
     const DATABASE_RELATION_ID: u32 = 1262;
     const OAT_FUNCTION_EXECUTE: c_int = 4;
     const PG_BACKUP_START: u32 = 2172;
@@ -96,6 +97,9 @@ unsafe extern "C" fn check_object_access(
     };
     if let Some(refusal) = refusal {
         raise_error(format!("surgepage does not support {refusal}"));
+    }
+    if (access, class_id) == (OAT_DROP, crate::subscriptions::SUBSCRIPTION_RELATION_ID) {
+        crate::subscriptions::keep_synchronization_slots(object_id);
     }
     if (access, class_id) == (OAT_POST_CREATE, DATABASE_RELATION_ID) {
         page_images::record_database_creation(object_id);

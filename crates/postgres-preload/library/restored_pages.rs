@@ -1,4 +1,4 @@
-//! Logs the pages of permanent relations that a primary has restored from a clean shutdown.
+//! Logs the pages of permanent relations and init forks that a primary has restored from a clean shutdown.
 //!
 //! A stock server lacks [`crate::page_images`], so after a move these can be the only complete
 //! versions. No process reads a page before they are logged.
@@ -16,10 +16,11 @@ use crate::message::REPAIR_START_PATH;
 use crate::overlay::AlignedPage;
 use crate::postgres::{self, BufferTag};
 use crate::retention::{
-    PAGE_BYTES, clear_sequence_reserve, has_contents_in_hole, is_sequence_page,
+    PAGE_BYTES, clear_sequence_reserve, get_page_lsn, has_contents_in_hole, is_page_new,
+    is_sequence_page,
 };
 use crate::shared::get_shared_state;
-use crate::sweeper::visit_local_files;
+use crate::sweeper::{visit_local_files, visit_segments};
 
 unsafe extern "C" {
     safe fn PostmasterIsAliveInternal() -> bool;
@@ -36,6 +37,9 @@ pub fn are_pages_pending() -> bool {
 pub fn log_restored_pages() {
     if are_pages_pending() {
         visit_local_files(log_file);
+        if Path::new(REPAIR_START_PATH).exists() {
+            visit_segments(&log_init_fork);
+        }
     }
     get_shared_state().has_logged_restored_pages.store(true, SeqCst);
 }
@@ -95,6 +99,26 @@ fn log_file(path: &Path, segment: Segment) -> io::Result<()> {
             aligned_page.set_checksum(block);
             SparseFile(file.as_raw_fd()).write_at(&aligned_page.0, index * PAGE_BYTES as u64)?;
         }
+    }
+    Ok(())
+}
+
+/// Logs the pages of an init fork that have no LSN. Read nodes that followed the stream lack them.
+fn log_init_fork(path: &Path, segment: Segment) -> io::Result<()> {
+    let BufferTag { locator, fork, block } = segment.first_page;
+    if fork != postgres::INIT_FORK {
+        return Ok(());
+    }
+    let (file, AlignedPage(page)) = (File::open(path)?, &mut AlignedPage([0; PAGE_BYTES]));
+    let mut index = 0;
+    while SparseFile(file.as_raw_fd()).read_at(page, u64::from(index) * PAGE_BYTES as u64)? {
+        if get_page_lsn(page) == 0 && !is_page_new(page) {
+            // SAFETY: the buffer is one aligned, writable page.
+            unsafe {
+                postgres::log_newpage(&locator, fork, block + index, page.as_mut_ptr(), false)
+            };
+        }
+        index += 1;
     }
     Ok(())
 }

@@ -23,6 +23,8 @@ use crate::worker::start_database_worker;
 /// Exists while the removal of [`INHERITED_SUBSCRIPTIONS_PATH`] may not be durable.
 const UNSAVED_REMOVAL_PATH: &str = "surgepage/detaching-subscriptions";
 
+pub const SUBSCRIPTION_RELATION_ID: u32 = 6100;
+
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 const STATEMENT: &CStr = c"update pg_subscription set subenabled = false, subslotname = null \
@@ -45,12 +47,30 @@ struct ResultTable {
     row_count: u64,
 }
 
+/// The leading fields of `Subscription`.
+#[repr(C)]
+struct Subscription {
+    _identity_and_options: [u64; 6],
+    slot_name: *const c_char,
+}
+
+/// `SubscriptionRelState`.
+#[repr(C)]
+struct TableState {
+    relation_id: u32,
+    _position_and_state: [u64; 2],
+}
+
 unsafe extern "C" {
     static mut SPI_tuptable: *const ResultTable;
     fn BackgroundWorkerInitializeConnectionByOid(database_id: u32, user_id: u32, flags: u32);
+    fn CommandCounterIncrement();
     fn CommitTransactionCommand();
+    fn GetSubscription(id: u32, missing_ok: bool) -> *const Subscription;
+    fn GetSubscriptionRelations(id: u32, is_not_ready: bool) -> *const postgres::List;
     fn GetTransactionSnapshot() -> Opaque;
     safe fn IsLogicalLauncher() -> bool;
+    fn LockSharedObject(class_id: u32, object_id: u32, sub_id: u16, mode: c_int);
     fn PopActiveSnapshot();
     safe fn ProcessInterrupts();
     fn PushActiveSnapshot(snapshot: Opaque);
@@ -60,6 +80,7 @@ unsafe extern "C" {
     fn SPI_getvalue(row: Opaque, descriptor: Opaque, column: c_int) -> *const c_char;
     fn SetConfigOption(name: *const c_char, value: *const c_char, context: c_int, source: c_int);
     fn StartTransactionCommand();
+    fn UpdateSubscriptionRelState(id: u32, table: u32, state: u8, position: u64, is_locked: bool);
 }
 
 pub fn install_launcher_hook() {
@@ -80,6 +101,28 @@ pub fn check_utility_statement(tag: c_int) {
     const SUBSCRIPTION_TAGS: [c_int; 3] = [263, 264, 265];
     if SUBSCRIPTION_TAGS.contains(&tag) && !postgres::RecoveryInProgress() {
         wait_until_detached();
+    }
+}
+
+/// Runs before the subscription `id` is dropped. Even without a slot name, PostgreSQL drops the
+/// publisher's slots of unfinished table copies, whose names a restore shares with its source. It
+/// drops none for a table that is marked as synchronized.
+pub fn keep_synchronization_slots(id: u32) {
+    const ACCESS_EXCLUSIVE_LOCK: c_int = 8;
+    const SUBREL_STATE_SYNCDONE: u8 = b's';
+    // SAFETY: the statement's transaction is in progress, and takes this lock next. An empty list
+    // is null, and any other has its length of elements.
+    unsafe {
+        LockSharedObject(SUBSCRIPTION_RELATION_ID, id, 0, ACCESS_EXCLUSIVE_LOCK);
+        if GetSubscription(id, true).as_ref().is_some_and(|row| row.slot_name.is_null())
+            && let Some(tables) = GetSubscriptionRelations(id, true).as_ref()
+        {
+            for index in 0..tables.length as usize {
+                let table = (*tables.elements.add(index).read().cast::<TableState>()).relation_id;
+                UpdateSubscriptionRelState(id, table, SUBREL_STATE_SYNCDONE, 0, false);
+            }
+            CommandCounterIncrement();
+        }
     }
 }
 

@@ -100,6 +100,20 @@ fn lock_state() -> std::sync::MutexGuard<'static, UnknownParents> {
     STATE.lock().expect("a panic aborts the process")
 }
 
+/// Makes the first snapshots cover every id that a record of running transactions knows.
+///
+/// The record lists a transaction whose commit precedes the redo start while that waits, as for a
+/// synchronous standby. PostgreSQL sees that it has committed, but would end snapshots before its id.
+///
+/// # Safety
+/// `main_data` must be the record's, and writable.
+pub unsafe fn include_completed_transactions(main_data: *mut u8) {
+    // SAFETY: the main data is aligned.
+    let record = unsafe { &mut *main_data.cast::<RunningRecord>() };
+    let last_xid = record.next_xid.wrapping_sub(1);
+    record.latest_completed_xid = if last_xid < FIRST_NORMAL_XID { u32::MAX } else { last_xid };
+}
+
 /// Runs before the redo of a record of running transactions, and returns whether it has replaced it.
 ///
 /// # Safety

@@ -44,6 +44,15 @@ type Visitor = fn(&Path, Segment) -> io::Result<()>;
 
 /// Calls `visit` for each overlay file of a permanent relation that holds a page.
 pub fn visit_local_files(visit: Visitor) {
+    visit_segments(&|path, segment| {
+        let is_permanent = segment.first_page.fork != postgres::INIT_FORK
+            && !is_unlogged(path.to_str().unwrap_or_default());
+        if is_permanent { visit(path, segment) } else { Ok(()) }
+    });
+}
+
+/// Calls `visit` for each file of any relation that holds a page.
+pub fn visit_segments(visit: &dyn Fn(&Path, Segment) -> io::Result<()>) {
     for directory in ["base", "global", "pg_tblspc"].map(Path::new) {
         report_failure(directory, visit_directory(directory, visit));
     }
@@ -58,24 +67,24 @@ fn report_failure(path: &Path, result: io::Result<()>) {
     }
 }
 
-fn visit_directory(directory: &Path, visit: Visitor) -> io::Result<()> {
+fn visit_directory(
+    directory: &Path,
+    visit: &dyn Fn(&Path, Segment) -> io::Result<()>,
+) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let result = match entry.metadata() {
             Ok(metadata) if metadata.is_dir() => visit_directory(&entry.path(), visit),
-            Ok(metadata) if metadata.blocks() > 0 => visit_file(&entry.path(), visit),
+            Ok(metadata) if metadata.blocks() > 0 => {
+                let path = entry.path();
+                Segment::from_path(-1, path.to_str().unwrap_or_default())
+                    .map_or(Ok(()), |segment| visit(&path, segment))
+            }
             _ => continue,
         };
         report_failure(&entry.path(), result);
     }
     Ok(())
-}
-
-fn visit_file(path: &Path, visit: Visitor) -> io::Result<()> {
-    let name = path.to_str().unwrap_or_default();
-    Segment::from_path(-1, name)
-        .filter(|segment| segment.first_page.fork != postgres::INIT_FORK && !is_unlogged(name))
-        .map_or(Ok(()), |segment| visit(path, segment))
 }
 
 fn sweep_file(path: &Path, mut segment: Segment) -> io::Result<()> {

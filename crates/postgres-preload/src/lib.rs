@@ -4,6 +4,7 @@
 //! The library's source is in `library/`. It knows PostgreSQL's files and memory, and nothing of
 //! the cluster: the agent holds every connection.
 
+pub mod file_name;
 pub mod flush_queue;
 pub mod hot_pages;
 pub mod image_scanner;

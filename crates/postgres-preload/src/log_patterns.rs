@@ -4,9 +4,13 @@
 //! only if its path equals that of a known log apart from a time and the suffix of a rotation.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
+
+use crate::file_name::{decode_path, encode_path};
 
 /// The file with a line for each pattern that a node's logs have had. It outlasts a restart.
 pub const PATTERN_FILE_NAME: &str = "surgepage.logs";
@@ -22,11 +26,12 @@ pub struct LogPatterns(BTreeSet<String>);
 impl LogPatterns {
     /// Reads what the library has recorded, and adds the last logs of a stock server.
     pub fn read(data_directory: &Path) -> Self {
-        let read_file = |name| fs::read_to_string(data_directory.join(name)).unwrap_or_default();
+        let recorded = fs::read_to_string(data_directory.join(PATTERN_FILE_NAME));
         let mut patterns =
-            BTreeSet::from_iter(read_file(PATTERN_FILE_NAME).lines().map(Into::into));
-        for (_, path) in read_file("current_logfiles").lines().flat_map(|line| line.split_once(' '))
-        {
+            BTreeSet::from_iter(recorded.unwrap_or_default().lines().map(Into::into));
+        let current_logs = fs::read(data_directory.join("current_logfiles")).unwrap_or_default();
+        let current_logs = encode_path(OsStr::from_bytes(&current_logs).as_ref());
+        for (_, path) in current_logs.lines().flat_map(|line| line.split_once(' ')) {
             patterns.extend(list_patterns(data_directory, path));
         }
         Self(patterns)
@@ -38,7 +43,7 @@ impl LogPatterns {
     }
 }
 
-/// Records that `path`, as PostgreSQL opens it, is a log.
+/// Records that the encoded `path`, as PostgreSQL opens it, is a log.
 pub fn record_log(data_directory: &Path, path: &str) -> io::Result<()> {
     let mut options = fs::File::options();
     let pattern_path = data_directory.join(PATTERN_FILE_NAME);
@@ -56,15 +61,16 @@ pub fn record_log(data_directory: &Path, path: &str) -> io::Result<()> {
 /// Returns a pattern for each way in which `path` is inside `data_directory`: as it is written,
 /// and after following links.
 fn list_patterns(data_directory: &Path, path: &str) -> BTreeSet<String> {
+    let path = &decode_path(path);
     let resolve_path = || {
         let path = data_directory.join(path);
         let path = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
         Some(path.strip_prefix(data_directory.canonicalize().ok()?).ok()?.to_owned())
     };
-    let components = Path::new(path).components().filter(|name| *name != Component::CurDir);
+    let components = path.components().filter(|name| *name != Component::CurDir);
     let written_path = Some(PathBuf::from_iter(components)).filter(|path| path.is_relative());
     let paths = [written_path, resolve_path()].into_iter().flatten();
-    paths.map(|path| create_pattern(&path.to_string_lossy())).collect()
+    paths.map(|path| create_pattern(&encode_path(&path))).collect()
 }
 
 /// Replaces each number and time word in the file name with `*`, and removes rotation suffixes.

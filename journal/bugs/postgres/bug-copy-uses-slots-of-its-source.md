@@ -19,4 +19,4 @@ A restore that replaces its source is treated alike. The slot may have passed th
 
 **Tests.** `metadata::branches`, for both commands.
 
-**Limit.** If the position is inside a table's initial synchronization, `DROP SUBSCRIPTION` still drops that table's synchronization slot, whose name PostgreSQL derives. By the code, the source's worker then fails with an error.
+The slots of unfinished table copies needed [a further fix](bug-pgauto-branch-drops-sync-slot.md).

@@ -2,8 +2,10 @@
 //! incomplete, or that a file without page checksums is damaged.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::thread;
 
@@ -11,6 +13,7 @@ use crc_fast::CrcAlgorithm;
 use serde::Deserialize;
 use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 use surgepage_postgres::RelationFile;
+use surgepage_postgres_preload::file_name::{decode_path, encode_path};
 
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{FileKind, ListedFile, classify_path};
@@ -89,14 +92,14 @@ fn read_entries(path: &Path) -> io::Result<Vec<ManifestEntry>> {
     for entry in &mut files {
         if let Some(digits) = &entry.encoded_path {
             let path = hex::decode(digits).map_err(io::Error::other)?;
-            entry.path = String::from_utf8_lossy(&path).into_owned();
+            entry.path = encode_path(OsStr::from_bytes(&path).as_ref());
         }
     }
     Ok(files)
 }
 
 fn check_entry(directory: &Path, entry: &ManifestEntry) -> Result<()> {
-    let (path, size) = (directory.join(&entry.path), entry.size);
+    let (path, size) = (directory.join(decode_path(&entry.path)), entry.size);
     let length = fs::metadata(&path).with_path(&path)?.len();
     if length != size {
         refuse!("{} has {length} bytes, but backup_manifest lists {size}", path.display());

@@ -1,5 +1,6 @@
 //! Fetches what a new data directory needs besides its metadata snapshot.
 
+use std::fs;
 use std::sync::Arc;
 
 use surgepage_format::Position;
@@ -7,9 +8,10 @@ use tokio::sync::watch;
 
 use super::progress::StartStep;
 use super::{NodeContext, Role, wal_history};
-use crate::control_file::ControlFile;
+use crate::control_file::{CONTROL_FILE_PATH, ControlFile};
 use crate::error::{Result, WithPath};
 use crate::log_reader::LogReader;
+use crate::snapshot::{FileSet, parse_prepared_xid};
 use crate::wal_directory::WalDirectory;
 use crate::xlog_record::WalSummary;
 
@@ -51,6 +53,28 @@ impl<'a> WalDownload<'a> {
             }
         }
         Ok(self.log.get_record_end())
+    }
+
+    /// Adapts the restored `files` to the downloaded WAL, so that PostgreSQL's recovery from them
+    /// gives a node of `role` the primary's state.
+    pub fn prepare_recovery(&self, role: Role, files: &FileSet) -> Result<()> {
+        let NodeContext { data_directory, file_inventory, .. } = self.context;
+        // A later checkpoint wrote these files during the snapshot's copy. Recovery skips the record
+        // of a transaction that has a file, and also the file if its id is newer than the checkpoint.
+        let is_replayed = |xid| self.summary.prepared_xids.contains(&xid);
+        for name in files.keys().filter(|name| parse_prepared_xid(name).is_some_and(is_replayed)) {
+            file_inventory.record_removal(name)?;
+            let path = data_directory.join(name);
+            fs::remove_file(&path).with_path(&path)?;
+        }
+        // A standby refuses that level even if only its snapshot's checkpoint has it.
+        let control_file = ControlFile::read(data_directory)?;
+        if role != Role::Primary && control_file.has_minimal_wal_level() {
+            self.summary.check_wal_level()?;
+            let path = data_directory.join(CONTROL_FILE_PATH);
+            fs::write(&path, control_file.encode_with_replica_level()).with_path(&path)?;
+        }
+        Ok(())
     }
 
     /// Returns the lowest capacity settings with which a node of `role` can replay the WAL.

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use surgepage_postgres_preload::file_name::decode_path;
 use surgepage_postgres_preload::message::LIBRARY_PATH;
 use tempfile::TempDir;
 
@@ -105,7 +106,8 @@ impl ConfigurationChecker {
         let mut files = self.server_files.clone();
         for (path, contents) in user_files {
             let is_linked = !is_configuration_file(path) && contents.list_chunks().next().is_some();
-            let link = Contents::Link { target: self.data_directory.join(path).into() };
+            let link =
+                Contents::Link { target: self.data_directory.join(decode_path(path)).into() };
             files.insert(path.clone(), if is_linked { link } else { contents.clone() });
         }
         // A cancelled check may still be running, so each has its own directory.

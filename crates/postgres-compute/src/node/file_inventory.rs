@@ -13,6 +13,7 @@ use std::time::Duration;
 use rustix::fs::{FallocateFlags, fallocate};
 use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_postgres::{Fork, RelationFile};
+use surgepage_postgres_preload::file_name::decode_path;
 use surgepage_postgres_preload::message::{FILE_JOURNAL_PATH, LIBRARY_PATH};
 
 use super::NodeContext;
@@ -112,6 +113,11 @@ impl FileInventory {
         })
     }
 
+    /// Records that the agent has removed `path`.
+    pub fn record_removal(&self, path: &str) -> Result<()> {
+        self.visit_journal(|journal| _ = journal.expected_paths.remove(path))
+    }
+
     /// Fails if an expected file that `is_selected` accepts is missing, or was and has been
     /// created again, or is a relation that has lost pages.
     pub async fn check_files(
@@ -125,7 +131,7 @@ impl FileInventory {
                 files.map(|(path, file)| (path.clone(), *file)).collect()
             })?;
             for (name, expected) in files {
-                let path = inventory.data_directory.join(&name);
+                let path = inventory.data_directory.join(decode_path(&name));
                 let page_count = match fs::metadata(&path) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => None,
                     result => Some(count_pages(&name, result.with_path(&path)?.len())),

@@ -9,10 +9,11 @@ use tokio::sync::watch;
 
 use super::NodeContext;
 use super::listener::accept_connection;
-use crate::error::{ComputeError, Result};
+use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::LogReader;
 use crate::replication::sender::{Feedback, WalSender};
 use crate::wal_directory::WalDirectory;
+use crate::xlog_record::WalSummary;
 
 /// The name that libpq derives from the port in [`build_connection_string`].
 pub const SOCKET_NAME: &str = ".s.PGSQL.1";
@@ -26,16 +27,18 @@ pub fn build_connection_string(data_directory: &Path) -> String {
     format!("host='{host}' port=1 user=surgepage")
 }
 
-/// Serves one WAL receiver at a time. `pg_wal` already has the WAL up to `local_end`.
+/// Serves one WAL receiver at a time. `pg_wal` already has the WAL up to `local_end`, where
+/// `has_minimal_level` tells whether `wal_level` is `minimal`.
 pub async fn serve_wal_receiver(
     listener: UnixListener,
     context: Arc<NodeContext>,
     local_end: Position,
+    has_minimal_level: bool,
     feedback: watch::Sender<Feedback>,
 ) -> Result<()> {
     loop {
         let socket = accept_connection(&listener).await;
-        match serve_connection(socket, &context, local_end, &feedback).await {
+        match serve_connection(socket, &context, local_end, has_minimal_level, &feedback).await {
             // PostgreSQL starts another receiver unless it is stopping.
             Ok(()) | Err(ComputeError::Io(_) | ComputeError::Protocol(_)) => {}
             Err(error) => return Err(error),
@@ -47,6 +50,7 @@ async fn serve_connection(
     socket: UnixStream,
     context: &NodeContext,
     local_end: Position,
+    has_minimal_level: bool,
     feedback: &watch::Sender<Feedback>,
 ) -> Result<()> {
     let mut sender = WalSender::accept(socket, context.identity).await?;
@@ -59,6 +63,24 @@ async fn serve_connection(
         directory.read_at(sender.get_position(), &mut wal)?;
         sender.send_wal(&wal).await?;
     }
+    if has_minimal_level {
+        wait_for_higher_level(context, local_end).await?;
+    }
     let log = LogReader::new(Some(&context.client), &context.store, sender.get_position());
     sender.send_log(log.through_peers(), feedback).await
+}
+
+/// Returns once the log after `start` raises `wal_level`. Fails if a transaction commits before
+/// that: its WAL lacks the locks and invalidations that open sessions need.
+async fn wait_for_higher_level(context: &NodeContext, start: Position) -> Result<()> {
+    let mut log = LogReader::new(Some(&context.client), &context.store, start);
+    let mut summary = WalSummary::default();
+    summary.has_minimal_level = true;
+    while summary.has_minimal_level {
+        summary.add_batch(log.get_position(), &log.read_wal().await?);
+        if summary.has_commit_at_minimal_level {
+            refuse!("the primary has run with wal_level = minimal: start the read node again");
+        }
+    }
+    Ok(())
 }

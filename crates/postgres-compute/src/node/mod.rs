@@ -367,6 +367,8 @@ impl ComputeNode {
                 ShutdownFiles::refuse_start("the last shutdown's snapshot is unusable")?;
             }
         }
+        download.prepare_recovery(options.role, &snapshot.files)?;
+        let has_minimal_level = download.summary.has_minimal_level;
         // The takeover has merged the previous primary's last edits.
         if options.role == Role::Primary {
             launcher.add_library_setting()?;
@@ -387,6 +389,7 @@ impl ComputeNode {
                 receiver_listener,
                 context.clone(),
                 target,
+                has_minimal_level,
                 feedback.clone(),
             ));
         }

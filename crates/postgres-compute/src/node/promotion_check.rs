@@ -19,7 +19,7 @@ use super::NodeContext;
 use super::postmaster::is_postmaster_ready;
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
-use crate::log_reader::find_last_record_end;
+use crate::log_reader::{exclude_final_switch, find_last_record_end};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Writes stop for about as long as the last round of catching up took.
@@ -103,7 +103,8 @@ pub async fn prepare_promotion(
 
 async fn find_replay_target(context: &NodeContext) -> Result<Position> {
     let log_end = context.client.get_saved_position().await?;
-    find_last_record_end(Some(&context.client), &context.store, log_end).await
+    let record_end = find_last_record_end(Some(&context.client), &context.store, log_end).await?;
+    Ok(exclude_final_switch(record_end))
 }
 
 /// Only a new heartbeat counts, which shows that the server still runs.

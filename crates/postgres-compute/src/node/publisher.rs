@@ -238,6 +238,7 @@ impl Publisher {
             self.has_inherited_files = false;
         }
         store.retain_complete_files(&mut self.previous_files).await?;
+        pause_for_test(context).await;
         let files = list_node_files(data_directory, FileKind::Database).await?;
         let mut snapshot =
             Snapshot::capture(store, data_directory, control_file, files, &self.previous_files)
@@ -276,4 +277,15 @@ impl Publisher {
 fn select_reusable_files(files: &FileSet) -> FileSet {
     let files = files.iter().filter(|(_, contents)| !contents.get_pieces().is_empty());
     files.map(|(path, contents)| (path.clone(), contents.clone())).collect()
+}
+
+/// Lets a test run further checkpoints during a snapshot, as a slow archive does.
+async fn pause_for_test(context: &NodeContext) {
+    let path = context.data_directory.join("surgepage/pause-snapshot");
+    if context.client.get_config().enable_test_features && path.exists() {
+        tracing::info!("pausing the snapshot");
+        while path.exists() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
 }

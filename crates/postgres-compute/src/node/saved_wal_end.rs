@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 
 use super::NodeContext;
 use crate::error::Result;
-use crate::log_reader::find_last_record_end;
+use crate::log_reader::{exclude_final_switch, find_last_record_end};
 
 /// How long a backend waits before it checks for a cancellation and asks again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ pub struct SavedWalEnd(Mutex<Option<Answer>>);
 impl SavedWalEnd {
     pub async fn handle_request(&self, context: &NodeContext) -> u64 {
         match tokio::time::timeout(REQUEST_TIMEOUT, self.find_record_end(context)).await {
-            Ok(Ok(position)) => position.0,
+            Ok(Ok(position)) => exclude_final_switch(position).0,
             _ => FAILURE,
         }
     }

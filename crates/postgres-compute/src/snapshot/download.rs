@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_format::Position;
+use surgepage_postgres_preload::file_name::decode_path;
 use surgepage_postgres_preload::retention::get_page_lsn;
 
 use super::file_set::{CONCURRENT_PIECE_COUNT, Contents, FileSet, PIECE_BYTES};
@@ -175,5 +176,5 @@ fn join_relative_path(directory: &Path, path: &str) -> Result<PathBuf> {
     if !Path::new(path).components().all(|component| matches!(component, Component::Normal(_))) {
         refuse!("the metadata snapshot names {path:?}, which is outside the data directory");
     }
-    Ok(directory.join(path))
+    Ok(directory.join(decode_path(path)))
 }

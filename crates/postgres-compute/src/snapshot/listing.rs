@@ -4,6 +4,7 @@ use std::fs::Metadata;
 use std::io;
 use std::path::Path;
 
+use surgepage_postgres_preload::file_name::encode_path;
 use surgepage_postgres_preload::log_patterns::{LogPatterns, PATTERN_FILE_NAME};
 use walkdir::{DirEntry, WalkDir};
 
@@ -118,7 +119,7 @@ fn is_core_dump(name: &str) -> bool {
 /// A regular file, a directory or a symbolic link.
 #[derive(Clone)]
 pub struct ListedFile {
-    /// The path relative to the data directory.
+    /// The path relative to the data directory, from [`encode_path`].
     pub path: String,
     /// The length of a regular file.
     pub length: Option<u64>,
@@ -143,8 +144,8 @@ pub fn list_files(
         refuse_links(root.components().as_path()).with_path(&root)?;
     }
     let find_relative_path = |entry: &DirEntry| {
-        let path = entry.path().strip_prefix(data_directory).ok()?.to_str()?;
-        (classify_path(path) == kind).then(|| path.to_owned())
+        let path = encode_path(entry.path().strip_prefix(data_directory).ok()?);
+        (classify_path(&path) == kind).then_some(path)
     };
     let entries = WalkDir::new(&root).min_depth(1).follow_links(follows_links).into_iter();
     let mut files = Vec::new();

@@ -42,8 +42,8 @@ pub use listing::{FileKind, ListedFile, classify_path, list_files, list_node_fil
 pub use local_copy::{LocalCopy, LocalState};
 pub use local_objects::LocalObjects;
 pub use log_record::{LogRecord, LoggedState, MAX_SLOT_WAL_BYTES};
-pub use prepared_transactions::exclude_incomplete_prepared_transactions;
 use prepared_transactions::{capture_prepared_transactions, is_prepared_transaction};
+pub use prepared_transactions::{exclude_incomplete_prepared_transactions, parse_prepared_xid};
 pub use recovery_wal::LocalWal;
 pub use retention::{ChunkReferences, ProtectedChunks};
 use serde::{Deserialize, Serialize};

@@ -9,11 +9,17 @@ use super::{Contents, FileSet, ListedFile, run_blocking};
 use crate::control_file::has_valid_trailing_crc;
 use crate::error::{Result, WithPath, refuse};
 
-/// PostgreSQL reads only the files whose name has 16 upper-case hexadecimal digits.
-pub fn is_prepared_transaction(file: &ListedFile) -> bool {
+/// Returns the id, without its epoch, of the transaction whose file is at `path`. PostgreSQL reads
+/// only the files whose name has 16 upper-case hexadecimal digits.
+pub fn parse_prepared_xid(path: &str) -> Option<u32> {
     let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'A'..=b'F');
-    let name = file.path.strip_prefix("pg_twophase/").unwrap_or_default();
-    file.length.is_some() && name.len() == 16 && name.bytes().all(is_digit)
+    let name = path.strip_prefix("pg_twophase/")?;
+    let is_valid = name.len() == 16 && name.bytes().all(is_digit);
+    is_valid.then(|| u32::from_str_radix(&name[8..], 16).ok()).flatten()
+}
+
+pub fn is_prepared_transaction(file: &ListedFile) -> bool {
+    file.length.is_some() && parse_prepared_xid(&file.path).is_some()
 }
 
 /// Returns those of `files` that still exist. A transaction's file never changes, so its version in
@@ -55,9 +61,7 @@ pub fn exclude_incomplete_prepared_transactions(
             complete_files.push(file.clone());
             continue;
         }
-        // The name is the transaction's id with its epoch.
-        let id = file.path.rsplit('/').next().and_then(|name| u64::from_str_radix(name, 16).ok());
-        if !id.is_some_and(|id| prepared_xids.contains(&(id as u32))) {
+        if !parse_prepared_xid(&file.path).is_some_and(|xid| prepared_xids.contains(&xid)) {
             refuse!("the prepared transaction in {} fails its CRC", path.display());
         }
     }

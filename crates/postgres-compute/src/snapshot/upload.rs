@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use surgepage_postgres_preload::file_name::decode_path;
 
 use super::file_set::{
     CONCURRENT_PIECE_COUNT, Contents, FileSet, FileVersion, PIECE_BYTES, Piece, PieceLocation,
@@ -88,7 +89,8 @@ enum PieceResult {
 
 impl Upload<'_> {
     async fn upload_piece(&self, file: &ListedFile, index: u64) -> Result<PieceResult> {
-        let (path, kind) = (self.data_directory.join(&file.path), classify_path(&file.path));
+        let (path, kind) =
+            (self.data_directory.join(decode_path(&file.path)), classify_path(&file.path));
         let follows_links = file.follows_links;
         let read_result = run_blocking(move || match read_piece(&path, index, follows_links) {
             Err(error) if is_skipped_error(&error, kind) => Ok(None),
@@ -135,7 +137,7 @@ pub fn compute_local_digest(
     file: &ListedFile,
     archived: &FileSet,
 ) -> Result<u64> {
-    let path = data_directory.join(&file.path);
+    let path = data_directory.join(decode_path(&file.path));
     match (file.length, find_unchanged_contents(file, archived)) {
         (None, _) => Ok(read_special_file(data_directory, file)?.compute_digest()),
         (_, Some(contents)) => Ok(contents.compute_digest()),
@@ -169,7 +171,7 @@ fn read_special_file(data_directory: &Path, file: &ListedFile) -> Result<Content
     if file.metadata.is_dir() {
         return Ok(Contents::Directory);
     }
-    let path = data_directory.join(&file.path);
+    let path = data_directory.join(decode_path(&file.path));
     Ok(Contents::Link { target: fs::read_link(&path).with_path(&path)?.into() })
 }
 

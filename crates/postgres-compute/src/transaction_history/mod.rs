@@ -1,5 +1,6 @@
 //! Finds transactions in the WAL of the whole retention, by their times and their ids.
 
+mod dropped_databases;
 mod scan;
 
 use std::collections::{BTreeSet, HashMap};
@@ -10,6 +11,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Fork, Lsn, RelationFile};
 
+use self::dropped_databases::{InvalidationSearch, may_start_drop};
 use self::scan::{LogEnd, ScannedRecord, WalScanner};
 use crate::error::{Result, refuse};
 
@@ -45,10 +47,13 @@ fn precedes_xid(left: u32, right: u32) -> bool {
     left.wrapping_sub(right).cast_signed() < 0
 }
 
-/// Breaks with the start of the record that ends `xid`, or the transaction that `xid` is part of.
-fn find_transaction_end(scanned: &ScannedRecord, xid: u32) -> ControlFlow<Position> {
+/// Breaks with the start of the record that ends `xid`, or the transaction that `xid` is part of, and
+/// with whether that drops a database.
+fn find_transaction_end(scanned: &ScannedRecord, xid: u32) -> ControlFlow<(Position, bool)> {
     match &scanned.transaction_end {
-        Some(end) if end.xid == xid || end.subtransactions.contains(&xid) => Break(scanned.start),
+        Some(end) if end.xid == xid || end.subtransactions.contains(&xid) => {
+            Break((scanned.start, end.drops_database))
+        }
         _ => Continue(()),
     }
 }
@@ -63,19 +68,28 @@ impl TransactionHistory {
     }
 
     /// Returns where recovery to `recovery_target_time = time` stops: before the first transaction
-    /// that ended later. Without one, it returns the end of the saved log.
+    /// that ended later. Without one, it returns the end of the saved log. It also stops before a drop
+    /// that began after the last earlier transaction.
     pub async fn find_position_at(&self, time: SystemTime) -> Result<Position> {
         let (start, is_retained) = self.find_scan_start(time).await?;
         let time_text = humantime::format_rfc3339_micros(time);
         if !is_retained {
             refuse!("the archive holds no log from before {time_text}");
         }
-        let find_later_end = |scanned: ScannedRecord| match scanned.transaction_end {
-            Some(end) if end.time > time => Break(scanned.start),
-            _ => Continue(()),
-        };
+        let mut drop_start = None;
+        let find_later_end =
+            |ScannedRecord { start, record, transaction_end, .. }: ScannedRecord| {
+                match (transaction_end, record.decode_prepare_time()) {
+                    (Some(end), _) if end.time > time => return Break(start),
+                    (Some(_), _) => drop_start = None,
+                    (_, Some(prepare_time)) if prepare_time <= time => drop_start = None,
+                    _ if may_start_drop(&record) => _ = drop_start.get_or_insert(start),
+                    _ => {}
+                }
+                Continue(())
+            };
         match self.0.scan_to_log_end(start, find_later_end).await? {
-            Break(position) | Continue(LogEnd::Saved(position)) => Ok(position),
+            Break(end) | Continue(LogEnd::Saved(end)) => Ok(drop_start.unwrap_or(end)),
             Continue(LogEnd::Archived(end)) => refuse!(
                 "no archived transaction ends after {time_text}, and the log service does not \
                  answer, so earlier commits may be missing; the archive ends at position {end} \
@@ -85,8 +99,32 @@ impl TransactionHistory {
         }
     }
 
-    /// Returns the position just before the newest commit or abort of `xid`.
+    /// Returns the position just before the newest commit or abort of `xid`, or before it made a
+    /// database invalid.
     pub async fn find_position_before_xid(&self, xid: u32) -> Result<Position> {
+        let (end, drops_database) = self.find_newest_end(xid).await?;
+        if !drops_database {
+            return Ok(end);
+        }
+        let (mut start, mut step_bytes) = (end.min(self.0.archived), FIRST_STEP_BYTES);
+        loop {
+            start = self.step_back(start, &mut step_bytes).await?;
+            let mut search = InvalidationSearch::default();
+            let visit_record = |scanned: ScannedRecord| match search.visit_record(&scanned, xid) {
+                None if scanned.start < end => Continue(()),
+                result => Break(result),
+            };
+            if let Break(Some(position)) = self.0.scan_to_log_end(start, visit_record).await? {
+                return Ok(position);
+            }
+            if start <= self.0.log_start {
+                refuse!("transaction {xid} began to drop its database before LSN {}", Lsn(start));
+            }
+        }
+    }
+
+    /// Returns the last result of [`find_transaction_end`].
+    async fn find_newest_end(&self, xid: u32) -> Result<(Position, bool)> {
         let mut end = self.estimate_xid_start(xid).await?;
         // The transaction had no id yet at `min_start`.
         let mut min_start = self.0.log_start;

@@ -8,6 +8,7 @@ pub(crate) mod manager {
     pub const TRANSACTION: u8 = 1;
     pub const STORAGE: u8 = 2;
     pub const DATABASE: u8 = 4;
+    pub const TABLESPACE: u8 = 5;
     pub const RELATION_MAP: u8 = 7;
     pub const HEAP2: u8 = 9;
     pub const HEAP: u8 = 10;
@@ -101,12 +102,21 @@ impl RecordType {
     pub const PARAMETER_CHANGE: Self = Self { manager: manager::XLOG, opcode: 6 };
     /// The record that commits a transaction that was not prepared.
     pub const COMMIT: Self = Self { manager: manager::TRANSACTION, opcode: transaction::COMMIT };
+    /// The record of `COMMIT PREPARED`.
+    pub const COMMIT_PREPARED: Self =
+        Self { manager: manager::TRANSACTION, opcode: transaction::COMMIT_PREPARED };
     /// The record of `PREPARE TRANSACTION`.
     pub const PREPARE_TRANSACTION: Self = Self { manager: manager::TRANSACTION, opcode: 1 };
     /// The record of a copy of a database's directory, whose pages are not in the WAL.
     pub const COPY_DATABASE_FILES: Self = Self { manager: manager::DATABASE, opcode: 0 };
     /// The record that removes a database's directories.
     pub const DROP_DATABASE: Self = Self { manager: manager::DATABASE, opcode: 2 };
+    /// The record that removes a tablespace's directory.
+    pub const DROP_TABLESPACE: Self = Self { manager: manager::TABLESPACE, opcode: 1 };
+    /// The record that deletes a row.
+    pub const HEAP_DELETE: Self = Self { manager: manager::HEAP, opcode: 1 };
+    /// The record that overwrites a catalog's row, whatever becomes of its transaction.
+    pub const HEAP_INPLACE: Self = Self { manager: manager::HEAP, opcode: 7 };
     /// The record that replaces a `pg_filenode.map`.
     pub const UPDATE_RELATION_MAP: Self = Self { manager: manager::RELATION_MAP, opcode: 0 };
     /// The page image that precedes a change of hint bits.

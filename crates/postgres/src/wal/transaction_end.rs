@@ -12,11 +12,12 @@ const HAS_SECTIONS: u8 = 0x80;
 
 const HAS_DATABASE: u32 = 0x1;
 const HAS_SUBTRANSACTIONS: u32 = 0x2;
+const HAS_DROPPED_RELATIONS: u32 = 0x4;
+const HAS_INVALIDATIONS: u32 = 0x8;
 const HAS_PREPARED_XID: u32 = 0x10;
+const HAS_DROPPED_STATISTICS: u32 = 0x100;
 
-/// The lists between the subtransactions and the prepared id, each with the size of an item:
-/// dropped relations, dropped statistics and invalidations.
-const SKIPPED_LISTS: [(u32, usize); 3] = [(0x4, 12), (0x100, 16), (0x8, 16)];
+const DATABASE_STATISTICS_KIND: u32 = 1;
 
 /// PostgreSQL's times count from the start of 2000.
 const EPOCH_OFFSET: Duration = Duration::from_secs(946_684_800);
@@ -32,6 +33,8 @@ pub struct TransactionEnd {
     pub is_commit: bool,
     /// The subtransactions that end with it.
     pub subtransactions: Vec<u32>,
+    /// Whether it is a committed `DROP DATABASE`.
+    pub drops_database: bool,
 }
 
 impl Record<'_> {
@@ -59,10 +62,7 @@ impl Record<'_> {
             _ => return Ok(None),
         };
         let mut cursor = Cursor(self.main_data);
-        let microseconds = i64::from(cursor.take_u32()?) | i64::from(cursor.take_u32()?) << 32;
-        let time = SystemTime::UNIX_EPOCH
-            + EPOCH_OFFSET
-            + Duration::from_micros(microseconds.max(0) as u64);
+        let time = take_time(&mut cursor)?;
         let sections = if self.info & HAS_SECTIONS != 0 { cursor.take_u32()? } else { 0 };
         if sections & HAS_DATABASE != 0 {
             cursor.take_bytes(8)?;
@@ -73,10 +73,24 @@ impl Record<'_> {
         };
         let subtransactions = take_list(HAS_SUBTRANSACTIONS, 4)?.as_chunks().0;
         let subtransactions = subtransactions.iter().copied().map(u32::from_le_bytes).collect();
-        for (flag, item_bytes) in SKIPPED_LISTS {
-            take_list(flag, item_bytes)?;
-        }
+        take_list(HAS_DROPPED_RELATIONS, 12)?;
+        let mut statistics = take_list(HAS_DROPPED_STATISTICS, 16)?.chunks(16);
+        let drops_database = is_commit
+            && statistics.any(|item| item.starts_with(&DATABASE_STATISTICS_KIND.to_le_bytes()));
+        take_list(HAS_INVALIDATIONS, 16)?;
         let xid = if sections & HAS_PREPARED_XID != 0 { cursor.take_u32()? } else { self.xid };
-        Ok(Some(TransactionEnd { xid, time, is_commit, subtransactions }))
+        Ok(Some(TransactionEnd { xid, time, is_commit, subtransactions, drops_database }))
     }
+
+    /// Returns the time of the record if it prepares a transaction.
+    pub fn decode_prepare_time(&self) -> Option<SystemTime> {
+        const TIME_OFFSET: usize = 16;
+        (self.record_type == RecordType::PREPARE_TRANSACTION).then_some(())?;
+        take_time(&mut Cursor(self.main_data.get(TIME_OFFSET..)?)).ok()
+    }
+}
+
+fn take_time(cursor: &mut Cursor) -> Result<SystemTime, InvalidField> {
+    let microseconds = i64::from(cursor.take_u32()?) | i64::from(cursor.take_u32()?) << 32;
+    Ok(SystemTime::UNIX_EPOCH + EPOCH_OFFSET + Duration::from_micros(microseconds.max(0) as u64))
 }

@@ -150,6 +150,18 @@ pub fn disable_primary_lease(endpoint: &Endpoint) -> Result<()> {
     Ok(std::fs::write(endpoint.socket_directory.join("data/surgepage/confirm-primary"), "")?)
 }
 
+/// Compiles the C `source` of an extension in `directory`, and returns the library's path.
+pub fn compile_extension(directory: &Path, source: &str) -> Result<String> {
+    const MAGIC_BLOCK: &str = r#"
+        struct { int sizes[6]; char abi[32]; char *module[2]; } magic =
+            {{72, 1800, 100, 32, 64, 1}, "PostgreSQL"};
+        void *Pg_magic_func(void) { return &magic; }"#;
+    fs::write(directory.join("example.c"), [MAGIC_BLOCK, source].concat())?;
+    let arguments = ["-shared", "-fPIC", "example.c", "-o", "example.so"];
+    run_command(Command::new("cc").args(arguments).current_dir(directory))?;
+    Ok(directory.join("example.so").display().to_string())
+}
+
 /// Checks every table and B-tree of every database.
 pub fn run_amcheck(endpoint: &Endpoint) -> Result<()> {
     endpoint.run_program(

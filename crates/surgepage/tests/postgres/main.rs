@@ -25,6 +25,7 @@ mod promises;
 mod random_transactions;
 mod read_consistency;
 mod read_node;
+mod recovery;
 mod replaced_primary;
 mod retention;
 mod settings;

@@ -449,3 +449,21 @@ fn restore_at_the_end_of_a_stream_keeps_what_the_wal_lacks() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn read_node_of_the_stream_gets_the_init_fork_that_stock_wal_lacks() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let (mut server, database) = import_server(&installation, &[])?;
+    let stream = start_stream(&database, &mut server)?;
+    let read_node = database.start_node(&["--read-node"])?;
+    server.endpoint.run_sql(
+        "create extension bloom; create unlogged table t (n int); create index on t using bloom (n)",
+    )?;
+    server.stop()?;
+    stop_stream(stream)?;
+    database.start_node(&[])?.endpoint.run_sql("insert into t values (1); create table u ()")?;
+    promote_node(&database, &read_node)?;
+    let script = "insert into t values (2); set enable_seqscan = off; select n from t where n = 2";
+    assert_eq!(read_node.endpoint.run_sql(script)?, "2");
+    Ok(())
+}

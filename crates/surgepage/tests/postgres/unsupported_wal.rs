@@ -1,6 +1,5 @@
 //! WAL that page servers cannot replay never stops a streamed primary, and never gives wrong rows.
 
-use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
@@ -9,27 +8,19 @@ use surgepage_postgres::RelationFile;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
 use crate::harness::{
-    BINARY, ChildGuard, TestDatabase, assert_error_contains, run_amcheck, wait_until_true,
+    BINARY, ChildGuard, TestDatabase, assert_error_contains, compile_extension, run_amcheck,
+    wait_until_true,
 };
 use crate::stream::{create_stream_command, take_backup_for_stream};
 use crate::takeover::promote_node;
 
 /// An extension that registers resource manager 128, and whose `write_record` writes a record of it.
 const EXTENSION_SOURCE: &str = r#"
-struct { int sizes[6]; char abi[32]; char *module[2]; } magic = {{72, 1800, 100, 32, 64, 1}, "PostgreSQL"};
-void *Pg_magic_func(void) { return &magic; }
 void RegisterCustomRmgr(int, void *), XLogBeginInsert(void), XLogInsert(int, int);
 void _PG_init(void) { static void *manager[8] = {"example"}; RegisterCustomRmgr(128, manager); }
 int *pg_finfo_write_record(void) { static int version = 1; return &version; }
 long write_record(void) { XLogBeginInsert(); XLogInsert(128, 0); return 0; }
 "#;
-
-fn build_extension(directory: &Path) -> Result<String> {
-    std::fs::write(directory.join("example.c"), EXTENSION_SOURCE)?;
-    let arguments = ["-shared", "-fPIC", "example.c", "-o", "example.so"];
-    run_command(Command::new("cc").args(arguments).current_dir(directory))?;
-    Ok(directory.join("example.so").display().to_string())
-}
 
 fn start_stream(primary: &TemporaryServer) -> Result<(TestDatabase, ChildGuard)> {
     let backup = take_backup_for_stream(&primary.endpoint)?;
@@ -146,7 +137,7 @@ fn get_page_refuses_a_directory_that_was_copied_without_wal() -> Result<()> {
 fn custom_resource_manager_is_refused_on_a_node_and_does_not_stop_a_stream() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let mut primary = TemporaryServer::create(&installation, &[])?;
-    let library = build_extension(primary.directory.path())?;
+    let library = compile_extension(primary.directory.path(), EXTENSION_SOURCE)?;
     primary
         .append_settings(&["fsync = off", &format!("shared_preload_libraries = '{library}'")])?;
     primary.start()?;

@@ -60,3 +60,33 @@ fn primary_survives_a_switch_record_that_ends_its_segment() -> Result<()> {
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
     Ok(())
 }
+
+#[test]
+fn read_node_takes_over_after_a_switch_record_that_ends_its_segment() -> Result<()> {
+    const GET_REMAINDER: &str = "select 1048576 - (pg_current_wal_insert_lsn() - '0/0') % 1048576";
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let server = TemporaryServer::create(&installation, &["--wal-segsize=1"])?;
+    let database = TestDatabase::import(&server, |_| {})?;
+    let primary = database.start_node(&["-cautovacuum=off", "-cbgwriter_delay=10s"])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    // The read node must get the switch record alone, and no record may follow it.
+    let padding =
+        SWITCH_AT_SEGMENT_END.replace("when (pg_switch_wal() - '0/0') % 1048576 <= 40", "");
+    loop {
+        session.run_sql(&padding)?;
+        let lsn = session.run_sql("select pg_current_wal_insert_lsn()")?;
+        wait_until_true(
+            &read_node.endpoint,
+            &format!("select pg_last_wal_replay_lsn() >= '{lsn}'"),
+        )?;
+        if session.run_sql(GET_REMAINDER)? == "24" {
+            break;
+        }
+    }
+    session.run_sql("select pg_switch_wal()")?;
+    drop(primary);
+    read_node.endpoint.run_sql("set surgepage.read_consistency = 'latest'; select 1")?;
+    crate::takeover::promote_node(&database, &read_node)?;
+    Ok(read_node.endpoint.run_sql("create table t ()").map(drop)?)
+}

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
+use surgepage_postgres_preload::file_name::decode_path;
 use surgepage_postgres_preload::log_patterns::LogPatterns;
 use surgepage_postgres_preload::message::AUTO_CONFIGURATION_PATH;
 pub use upload::upload_user_files;
@@ -127,7 +128,7 @@ impl UserFiles {
             let previous_digests = previous.map(|baseline| baseline.digests).unwrap_or_default();
             let changed_paths: BTreeSet<_> = (digests.keys().chain(previous_digests.keys()))
                 .filter(|path| previous_digests.get(*path) != digests.get(*path))
-                .flat_map(|path| Path::new(path).ancestors())
+                .flat_map(|path| Vec::from_iter(decode_path(path).ancestors().map(Path::to_owned)))
                 .collect();
             for path in changed_paths {
                 sync_if_present(&directory.data_directory.join(path))?;
@@ -145,9 +146,9 @@ impl UserFiles {
     /// their absence for an edit.
     pub fn forget_missing_files(&self) -> Result<()> {
         let Some(mut baseline) = self.read_baseline()? else { return Ok(()) };
-        baseline
-            .digests
-            .retain(|path, _| self.data_directory.join(path).symlink_metadata().is_ok());
+        baseline.digests.retain(|path, _| {
+            self.data_directory.join(decode_path(path)).symlink_metadata().is_ok()
+        });
         self.store_baseline(&baseline)
     }
 
@@ -211,7 +212,7 @@ impl UserFiles {
 
     /// Saves a conflicting local file, and removes it unless a rename can replace it atomically.
     fn release_path(&self, replacement: &Replacement, downloads: &FileSet) -> Result<()> {
-        let path = self.data_directory.join(&replacement.path);
+        let path = self.data_directory.join(decode_path(&replacement.path));
         let metadata =
             path.parent().map_or(Ok(()), refuse_links).and_then(|()| path.symlink_metadata());
         let Ok(metadata) = metadata else { return Ok(()) };
@@ -246,6 +247,7 @@ impl UserFiles {
     }
 
     fn install_file(&self, staging_directory: &Path, relative_path: &str) -> Result<()> {
+        let relative_path = &decode_path(relative_path);
         let source = staging_directory.join(relative_path);
         let is_directory = source.symlink_metadata().with_path(&source)?.is_dir();
         let path = self.data_directory.join(relative_path);

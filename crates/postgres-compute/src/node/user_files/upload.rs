@@ -1,8 +1,11 @@
 //! Archives a primary's user files, and decides which of the absent ones the user has deleted.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
+use surgepage_postgres_preload::file_name::{decode_path, encode_path};
 use surgepage_postgres_preload::log_patterns::LogPatterns;
 
 use super::REQUIRED_PATHS;
@@ -71,7 +74,10 @@ async fn upload_listed_files(
     for file in large {
         match large_files.unwrap_or(published).get(&file.path) {
             Some(contents) => drop(files.insert(file.path, contents.clone())),
-            None => has_unsaved_file |= std::fs::File::open(data_directory.join(file.path)).is_ok(),
+            None => {
+                has_unsaved_file |=
+                    std::fs::File::open(data_directory.join(decode_path(&file.path))).is_ok()
+            }
         }
     }
     let log_patterns = LogPatterns::read(data_directory);
@@ -79,7 +85,7 @@ async fn upload_listed_files(
         if files.contains_key(path) || log_patterns.is_log(path) {
             continue;
         }
-        let is_unreadable = match data_directory.join(path).symlink_metadata() {
+        let is_unreadable = match data_directory.join(decode_path(path)).symlink_metadata() {
             Ok(metadata) => metadata.is_file() || metadata.is_dir(),
             Err(error) => error.kind() == std::io::ErrorKind::PermissionDenied,
         };
@@ -107,8 +113,9 @@ fn separate_large_files(
         files.into_iter().partition(|file| is_configuration_file(&file.path));
     let mut index = 0;
     while index < selected.len() && others.iter().any(is_large) {
-        let bytes = std::fs::read(data_directory.join(&selected[index].path)).unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes);
+        let bytes = std::fs::read(data_directory.join(decode_path(&selected[index].path)))
+            .unwrap_or_default();
+        let text = encode_path(OsStr::from_bytes(&bytes).as_ref());
         let lines: Vec<_> =
             text.lines().filter(|line| !line.trim_start().starts_with('#')).collect();
         let text = lines.join("\n");

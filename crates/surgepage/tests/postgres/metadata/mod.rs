@@ -11,6 +11,7 @@ mod new_archive;
 mod object_retention;
 mod orphaned_manifests;
 mod random_ddl;
+mod random_history;
 mod repeated_restore;
 mod restored_files;
 mod restored_stock_files;
@@ -52,7 +53,7 @@ fn promote_node(database: &TestDatabase, node: &NodeProcess) -> Result<()> {
 }
 
 /// Runs a checkpoint, and waits until its snapshot or a later one is in the archive.
-fn publish_snapshot(primary: &NodeProcess) -> Result<()> {
+pub fn publish_snapshot(primary: &NodeProcess) -> Result<()> {
     let script = "checkpoint; select checkpoint_lsn from pg_control_checkpoint()";
     let parse_lsn = |text: &str| text.parse::<Lsn>().ok().map(|lsn| lsn.0);
     let checkpoint = parse_lsn(&primary.endpoint.run_sql(script)?).context("the LSN is invalid")?;

@@ -1,6 +1,8 @@
 //! The logging collector's files stay on their node, wherever `log_directory` points.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 
 use anyhow::Result;
 use surgepage_postgres_process::{Installation, TemporaryServer};
@@ -74,5 +76,28 @@ fn archived_file_that_becomes_a_log_is_neither_replaced_nor_passed_on() -> Resul
     promote_node(&database, &read_node)?;
     assert!(!read_node.endpoint.socket_directory.join("replaced").exists());
     assert!(!database.start_node(&[])?.get_data_directory().join("server.log").exists());
+    Ok(())
+}
+
+#[test]
+fn names_that_are_not_utf_8_reach_later_nodes_unless_they_are_logs() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let [directory, file, log] =
+        [&b"d\xe9"[..], b"d\xe9/r\xe9sum\xe9.csv", b"journ\xe9e.log"].map(OsStr::from_bytes);
+    let mut primary = database.start_node(&["-clogging_collector=on", "-clog_directory=."])?;
+    let data_directory = primary.get_data_directory();
+    fs::create_dir(data_directory.join(directory))?;
+    fs::write(data_directory.join(file), "rows")?;
+    primary.endpoint.run_sql("select pg_reload_conf()")?;
+    fs::write(
+        data_directory.join("postgresql.auto.conf"),
+        [b"log_filename = '", log.as_bytes(), b"'\n"].concat(),
+    )?;
+    primary.endpoint.run_sql("select pg_reload_conf()")?;
+    wait_until("the log exists", || Ok(data_directory.join(log).exists()))?;
+    shut_down_node(&mut primary)?;
+    let successor = database.start_node(&[])?;
+    assert_eq!(fs::read(successor.get_data_directory().join(file))?, b"rows");
+    assert!(!successor.get_data_directory().join(log).exists());
     Ok(())
 }

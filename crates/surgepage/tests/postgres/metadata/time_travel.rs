@@ -4,13 +4,15 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use surgepage_client::{ClientError, PageId, ServiceError};
 use surgepage_local_cluster::LocalCluster;
 use surgepage_local_postgres::NodeProcess;
 
 use super::{run_cluster_command, save_record_after, wait_until_restorable};
-use crate::harness::{BINARY, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
+use crate::harness::{BINARY, Session, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 
 #[test]
 fn bad_delete_is_found_and_undone_from_the_archive() -> Result<()> {
@@ -121,4 +123,38 @@ fn times_and_ids_are_found_in_a_long_log() -> Result<()> {
     assert_error_contains(restore_at(&commits[11].1), "earlier commits may be missing");
     assert_error_contains(database.start_node(&["--before-xid=99999999"]), "may have ended after");
     restore_at(&commits[10].1).map(drop)
+}
+
+#[test]
+fn node_before_a_drop_of_a_database_has_that_database() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cautovacuum=off", "-ccheckpoint_timeout=1h"])?;
+    let run_sql = |script: &str| primary.endpoint.run_sql(script);
+    run_sql(
+        "create table t (n int); create database ledger;\n\\connect ledger\ncreate table u as select 7",
+    )?;
+    let time = run_sql("select clock_timestamp()")?;
+    // The paused checkpointer lets another transaction commit in the middle of the statement.
+    let query = "select pid from pg_stat_activity where backend_type = 'checkpointer'";
+    let checkpointer = Pid::from_raw(run_sql(query)?.parse()?);
+    let mut session = Session::connect(&primary.endpoint)?;
+    kill(checkpointer, Signal::SIGSTOP)?;
+    let statement = std::thread::spawn(move || session.run_sql("drop database ledger"));
+    let query = "select backend_xid from pg_stat_activity
+                 where wait_event in ('CheckpointStart', 'CheckpointDone')";
+    let xid = wait_until(query, || Ok(!run_sql(query)?.is_empty()))
+        .and_then(|()| Ok(run_sql(&format!("insert into t values (1); {query}"))?));
+    kill(checkpointer, Signal::SIGCONT)?;
+    statement.join().unwrap()?;
+    let later_time = run_sql("select clock_timestamp()")?;
+    for option in [format!("--at={time}"), format!("--before-xid={}", xid?)] {
+        let node = database.start_node(&[&option])?;
+        assert_eq!(node.endpoint.run_sql("\\connect ledger\ntable u")?, "7", "{option}");
+    }
+    let node = database.start_node(&[&format!("--at={later_time}")])?;
+    assert_eq!(
+        node.endpoint.run_sql("table t; select from pg_database where datname = 'ledger'")?,
+        "1"
+    );
+    Ok(())
 }

@@ -5,7 +5,7 @@ use surgepage_postgres_compute::request_promotion;
 use surgepage_postgres_process::{Endpoint, TemporaryServer};
 
 use super::{FAILOVERS, Failover, NodePair, create_database, get_wal_directory};
-use crate::harness::{Session, assert_error_contains};
+use crate::harness::{Session, assert_error_contains, wait_until_true};
 
 const LIST_SLOTS: &str = "select slot_name, plugin, database, xmin, catalog_xmin, restart_lsn,
     confirmed_flush_lsn, two_phase, failover, invalidation_reason
@@ -158,5 +158,42 @@ fn node_that_cannot_keep_the_slots_is_refused_before_fencing() -> Result<()> {
     session.run_sql("select pg_create_physical_replication_slot('decoder', true, true)")?;
     assert_error_contains(promote_node(&read_node.endpoint), "temporary replication slot");
     primary.endpoint.run_sql("create table still_primary ()")?;
+    Ok(())
+}
+
+#[test]
+fn scan_across_a_promotion_keeps_the_rows_of_a_user_catalog_table() -> Result<()> {
+    let Some(database) = create_database(&["autovacuum = off"], |_| {})? else { return Ok(()) };
+    let mut nodes = NodePair::start(&database)?;
+    // The later LSN of the rolled-back deletion lets the read node set hint bits on its page.
+    nodes.run_sql(
+        "create extension pageinspect;
+         create table rates (id int primary key) with (user_catalog_table = true);
+         insert into rates select generate_series(1, 2000);
+         select pg_create_logical_replication_slot('decoder', 'pgoutput');
+         delete from rates where id > 500 and id % 2 = 0;
+         begin; delete from rates where id = 1001; rollback;
+         select pg_logical_emit_message(false, '', '', true)",
+    )?;
+    let endpoint = nodes.read_node.endpoint.clone();
+    endpoint.wait_for_replay(&nodes.primary.endpoint)?;
+    let (mut lock_holder, mut session) =
+        (Session::connect(&endpoint)?, Session::connect(&endpoint)?);
+    lock_holder.run_sql("select pg_advisory_lock(1)")?;
+    // The lookup of a deleted row computes the session's horizon.
+    session.run_sql("set enable_seqscan = off; set enable_bitmapscan = off")?;
+    session.run_sql("select * from rates where id = 1000")?;
+    session.run_sql("reset enable_seqscan; set enable_indexonlyscan = off")?;
+    let scan = std::thread::spawn(move || {
+        session.run_sql("select count(pg_advisory_lock_shared(1)::text || id) from rates")
+    });
+    wait_until_true(&endpoint, "select true from pg_locks where not granted")?;
+    nodes.replace_primary(Failover::Promotion)?;
+    drop(lock_holder);
+    let scan_result = scan.join().expect("the thread does not panic");
+    let count_versions = "select count(t_xmin)
+        from generate_series(0, pg_relation_size('rates') / 8192 - 1) block,
+            heap_page_items(get_raw_page('rates', block))";
+    assert_eq!(nodes.run_sql(count_versions)?, "2000", "the scan returned {scan_result:?}");
     Ok(())
 }
