@@ -68,6 +68,7 @@ mod refusal;
 mod replay_delay;
 mod reply_polling;
 mod report;
+mod reserved_values;
 mod restored_pages;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/retention.rs"]
@@ -145,6 +146,7 @@ extern "C" fn _PG_init() {
     subscriptions::install_launcher_hook();
     read_consistency::define_setting();
     page_images::install_transaction_hooks();
+    reserved_values::install_hooks();
     wal_switch::install_commit_hook();
     vacuum_repair::install_log_hook();
     memory_hooks::install_memory_hooks();

@@ -109,6 +109,7 @@ unsafe extern "C" fn check_object_access(
     }
     if access == OAT_FUNCTION_EXECUTE {
         primary_lease::check_function_call(object_id);
+        crate::reserved_values::record_function_call(object_id);
     }
     if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
         // SAFETY: the arguments are forwarded unchanged.
@@ -146,6 +147,7 @@ unsafe extern "C" fn process_utility(
             completion,
         );
     }
+    crate::reserved_values::save_transaction_id();
 }
 
 /// # Safety

@@ -27,6 +27,7 @@ mod read_consistency;
 mod read_node;
 mod recovery;
 mod replaced_primary;
+mod reserved_values;
 mod retention;
 mod settings;
 mod signals;

@@ -182,9 +182,9 @@ fn import_keeps_a_transaction_that_was_prepared_during_the_backup() -> Result<()
     };
     let mut session = Session::connect(&server.endpoint)?;
     session.run_sql("select pg_backup_start('', true)")?;
-    server
-        .endpoint
-        .run_sql("begin; insert into t values (1); prepare transaction 'p'; checkpoint")?;
+    server.endpoint.run_sql(
+        "create table u (); begin; insert into t values (1); prepare transaction 'p'; checkpoint",
+    )?;
     copy_directory("")?;
     let label = session.run_sql("select labelfile from pg_backup_stop(false)")?;
     std::fs::write(backup.data_directory.join("backup_label"), label)?;
