@@ -349,12 +349,7 @@ impl Archive {
 
     pub(crate) async fn find_body(&self, path: &Path) -> Result<Option<Bytes>, ArchiveError> {
         match self.read_body(path).await {
-            Err(ArchiveError::Missing { .. }) => {
-                if path.as_ref() != IDENTITY_PATH {
-                    self.backend.check_mounted().await?;
-                }
-                Ok(None)
-            }
+            Err(ArchiveError::Missing { .. }) => Ok(None),
             result => result.map(Some),
         }
     }

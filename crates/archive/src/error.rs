@@ -122,6 +122,11 @@ impl ArchiveError {
         matches!(self, Self::Corrupt { .. } | Self::ForeignObject { .. })
     }
 
+    /// Returns whether one object is missing or damaged.
+    pub(crate) fn is_missing_or_damaged(&self) -> bool {
+        self.is_damage() || matches!(self, Self::Missing { .. })
+    }
+
     /// Returns whether the store has not answered, so that the same request can succeed later.
     pub fn is_outage(&self) -> bool {
         matches!(

@@ -7,7 +7,7 @@ use surgepage_format::Position;
 
 use crate::log_segment::LOG_START_PATH;
 use crate::paths::IDENTITY_PATH;
-use crate::segment_name::get_latest_write_time;
+use crate::segment_name::{DIRECTORY_SHIFT, build_directory_path, get_latest_write_time};
 use crate::{Archive, ArchiveError, SegmentRange, StoredSegment};
 
 /// The positions that an archive can restore.
@@ -134,11 +134,12 @@ impl Archive {
         time: SystemTime,
     ) -> Result<Option<Position>, ArchiveError> {
         // In a copy of the archive, only stamped segments keep their times. They follow the others.
-        let mut position = self.search_segment_times(time, true).await?;
+        let search_start = self.read_log_start().await?;
+        let mut position = self.search_segment_times(time, true, search_start).await?;
         if position.is_none() {
-            position = self.search_segment_times(time, false).await?;
+            position = self.search_segment_times(time, false, search_start).await?;
         }
-        // A branch's pin keeps segments from before the start.
+        // Retention may have advanced, and a branch's pin keeps segments from before the start.
         let log_start = self.read_log_start().await?;
         if position.is_none_or(|position| position < log_start) {
             // The log had reached its start by the time that the start was recorded.
@@ -163,12 +164,21 @@ impl Archive {
         &self,
         time: SystemTime,
         is_stamped: bool,
+        log_start: Position,
     ) -> Result<Option<Position>, ArchiveError> {
-        let directories = self.list_log_directories().await?;
+        let mut directories = self.list_log_directories().await?;
+        // A versioned bucket lists every expired directory, and a branch's pin keeps old segments.
+        let first_directory = build_directory_path(log_start.0 >> DIRECTORY_SHIFT);
+        directories.retain(|directory| *directory >= first_directory);
         let (mut low, mut high, mut position) = (0, directories.len(), None);
         while low < high {
             let middle = low.midpoint(high);
             let mut segments = self.list_directory_segments(&directories[middle]).await?;
+            if segments.is_empty() {
+                directories.remove(middle);
+                high -= 1;
+                continue;
+            }
             let precedes_stamps = segments.last().is_some_and(|last| last.stamp.is_none());
             segments
                 .retain(|segment| segment.stamp.is_some() == is_stamped && segment.time <= time);

@@ -50,9 +50,7 @@ pub async fn download_log(
                 (spill.filter_shards(shards, end), spill.create_checkpoint()?);
             match archive.download_chunk(chunk, &shards, spill, SegmentRange { start, end }).await {
                 Ok(()) => range.start = end,
-                Err(error)
-                    if error.is_damage() || matches!(error, ArchiveError::Missing { .. }) =>
-                {
+                Err(error) if error.is_missing_or_damaged() => {
                     spill.restore_checkpoint(checkpoint);
                     range.start = start;
                 }

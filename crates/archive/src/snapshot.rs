@@ -322,7 +322,7 @@ impl Archive {
         };
         let reads = stream::iter(Vec::from_iter(packs.map(<[_]>::to_vec))).map(verify_pack);
         match reads.buffered(self.backend.get_max_writes_in_flight()).try_collect().await {
-            Err(error) if error.is_damage() || matches!(error, ArchiveError::Missing { .. }) => {
+            Err(error) if error.is_missing_or_damaged() => {
                 let manifest = snapshot.to_path().to_string();
                 Err(ArchiveError::DamagedSnapshot { manifest, cause: error.into() })
             }

@@ -147,8 +147,15 @@ impl Backend {
             return Err(ArchiveError::Invalid(reason.to_owned()));
         }
         deletion?;
-        let directories = self.request_subdirectories(&Path::default()).await?;
-        Ok(directories.iter().any(|directory| names.contains(&directory.as_ref())))
+        // A versioned bucket still lists a directory whose objects are all deleted.
+        for directory in self.request_subdirectories(&Path::default()).await? {
+            if names.contains(&directory.as_ref())
+                && !self.list_descendants(&directory).await?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the sorted directories that are directly under `path`.
@@ -294,10 +301,15 @@ impl Backend {
         self.retry_read(RequestClass::new("HEAD", path, 0), request).await
     }
 
-    /// Fails if S3 lists `path`, because a gateway can answer 404 for an object that exists.
+    /// Fails if `path` may exist although its request has found nothing: a directory can be
+    /// unmounted, and a gateway can answer 404 for an object that it lists.
     async fn confirm_absence(&self, path: &Path, timeout: Duration) -> Result<(), ArchiveError> {
         if self.directory.is_some() {
-            return Ok(());
+            return if path.as_ref() == IDENTITY_PATH {
+                Ok(())
+            } else {
+                self.check_mounted().await
+            };
         }
         match self.check_unlisted(path, timeout).await {
             // Some servers create a bucket at its first write. The library has no distinct error.

@@ -142,7 +142,9 @@ impl IndexWriter {
         mut is_paused: watch::Receiver<bool>,
     ) -> Result<(), ArchiveError> {
         let (Self { reader, options }, range) = (self, run.range);
-        let (archive, parts) = (reader.get_archive(), reader.list_parts(range).await?);
+        // The suffix of a run lacks the `HighestBlock` entries that its earlier blocks have hidden.
+        let parts = reader.list_parts_from(range, range.start).await?;
+        let archive = reader.get_archive();
         if parts.iter().map(LogPart::count_unindexed_bytes).sum::<u64>() > get_level_bytes(0) {
             let SegmentRange { start, end } = range;
             let reason = format!("a run between the positions {start} and {end} was deleted");

@@ -1,4 +1,5 @@
 //! What a reader keeps of the archive. Every cached value is immutable, except for the listings.
+//! The absence or the damage of an object is never cached.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -78,6 +79,10 @@ impl ObjectCache {
         };
         let (value, _) = self.items.get_or_insert_async(&(self.depth, key), load_item).await?;
         Ok(value.downcast().expect("each kind of key has one type"))
+    }
+
+    pub fn remove_value(&self, key: CacheKey) {
+        self.items.remove(&(self.depth, key));
     }
 }
 

@@ -1,9 +1,11 @@
 //! Covers a range of the log with runs and segments, and finds a key in one of them.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use surgepage_format::Position;
+use tokio::time::Instant;
 
 use super::PageReader;
 use super::cache::CacheKey;
@@ -15,6 +17,9 @@ use crate::{ArchiveError, Batch, SEGMENT_BYTES, SegmentRange, StoredSegment};
 
 /// A superseded run outlives this age of a listing.
 const MAX_RUN_LISTING_AGE: Duration = Duration::from_secs(5);
+
+/// After this long, a run that was unusable is tried again, since its object may be back.
+const UNUSABLE_RUN_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// Smaller segments are loaded together.
 const MIN_GROUP_BYTES: u64 = SEGMENT_BYTES / 2;
@@ -28,7 +33,11 @@ pub(crate) struct LogPart {
 
 enum PartSource {
     Run(RunName),
-    Segments(SegmentRange),
+    /// A group from the cached listing of the segments after `listing_start`.
+    Segments {
+        range: SegmentRange,
+        listing_start: Position,
+    },
 }
 
 /// The contents of a [`LogPart`].
@@ -43,7 +52,7 @@ impl LogPart {
     pub fn count_unindexed_bytes(&self) -> u64 {
         match self.source {
             PartSource::Run(_) => 0,
-            PartSource::Segments(_) => self.window.end.bytes_since(self.window.start),
+            PartSource::Segments { .. } => self.window.end.bytes_since(self.window.start),
         }
     }
 }
@@ -52,13 +61,17 @@ impl PageReader {
     pub(super) async fn list_usable_runs(&self) -> Result<Arc<Vec<RunName>>, ArchiveError> {
         let list_runs = async {
             let mut runs = self.archive.list_runs().await?;
-            let mut unusable_runs =
-                self.unusable_runs.lock().expect("no holder of the lock panics");
-            *unusable_runs = runs.extract_if(.., |run| unusable_runs.contains(run)).collect();
+            let mut unusable_runs = self.lock_unusable_runs();
+            runs.retain(|run| !unusable_runs.contains_key(run));
+            unusable_runs.retain(|_, time| time.elapsed() < UNUSABLE_RUN_RETRY_DELAY);
             runs.sort_by_key(|run| run.range.start);
             Ok(runs)
         };
         self.runs.load(MAX_RUN_LISTING_AGE, list_runs).await
+    }
+
+    pub(super) fn lock_unusable_runs(&self) -> MutexGuard<'_, BTreeMap<RunName, Instant>> {
+        self.unusable_runs.lock().expect("no holder of the lock panics")
     }
 
     pub(crate) async fn expire_run_listing(&self) {
@@ -66,12 +79,22 @@ impl PageReader {
     }
 
     /// Returns the fewest parts whose windows are `range`, in log order.
-    pub(crate) async fn list_parts(
+    pub(super) async fn list_parts(
         &self,
         range: SegmentRange,
     ) -> Result<Vec<LogPart>, ArchiveError> {
+        self.list_parts_from(range, Position(0)).await
+    }
+
+    /// Like [`Self::list_parts`], but uses no run that starts before `min_run_start`.
+    pub(crate) async fn list_parts_from(
+        &self,
+        range: SegmentRange,
+        min_run_start: Position,
+    ) -> Result<Vec<LogPart>, ArchiveError> {
         let runs = self.list_usable_runs().await?;
-        let (mut runs, mut parts, mut cursor) = (runs.iter().peekable(), Vec::new(), range.start);
+        let mut runs = runs.iter().filter(|run| run.range.start >= min_run_start).peekable();
+        let (mut parts, mut cursor) = (Vec::new(), range.start);
         let mut push_part = |source, start: &mut Position, end: Position| {
             let end = end.min(range.end);
             parts.push(LogPart { source, window: SegmentRange { start: *start, end } });
@@ -85,13 +108,11 @@ impl PageReader {
             }
             let gap_end = runs.peek().map_or(range.end, |run| run.range.start.min(range.end));
             while cursor < gap_end {
-                for segments in self.list_segment_groups(cursor, range.end).await?.iter() {
+                let listing_start = cursor;
+                for &group in self.list_segment_groups(cursor, range.end).await?.iter() {
                     if cursor < gap_end {
-                        push_part(
-                            PartSource::Segments(*segments),
-                            &mut cursor,
-                            segments.end.min(gap_end),
-                        );
+                        let source = PartSource::Segments { range: group, listing_start };
+                        push_part(source, &mut cursor, group.end.min(gap_end));
                     }
                 }
             }
@@ -123,12 +144,21 @@ impl PageReader {
                 let root = self.cache.load_value(key, read, SortedLog::get_memory_bytes).await?;
                 Ok(LoadedPart::Sorted(root))
             }
-            PartSource::Segments(range) => {
-                let (key, read) = (CacheKey::UnindexedLog(range), self.download_segments(range));
-                let log = self.cache.load_value(key, read, UnindexedLog::get_memory_bytes).await?;
-                Ok(LoadedPart::Unindexed(log, part.window))
+            PartSource::Segments { range, listing_start } => {
+                let mut result = self.load_segments(range).await;
+                // The group's segments outside the window may have expired, or may be damaged.
+                if result.as_ref().is_err_and(|error| !error.is_outage()) {
+                    self.cache.remove_value(CacheKey::Segments(listing_start));
+                    result = self.load_segments(part.window).await;
+                }
+                Ok(LoadedPart::Unindexed(result?, part.window))
             }
         }
+    }
+
+    async fn load_segments(&self, range: SegmentRange) -> Result<Arc<UnindexedLog>, ArchiveError> {
+        let (key, read) = (CacheKey::UnindexedLog(range), self.download_segments(range));
+        self.cache.load_value(key, read, UnindexedLog::get_memory_bytes).await
     }
 
     /// Returns the run of `part`, or else sorts its window.

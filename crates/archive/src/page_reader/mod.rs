@@ -10,7 +10,9 @@ mod log_parts;
 mod snapshots;
 mod unindexed_log;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::{LocalBoxFuture, try_join_all};
@@ -19,6 +21,7 @@ use surgepage_format::{PAGE_SIZE, PageId, Position, RecordFormat};
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::Instant;
 
 use self::cache::{CacheKey, Listing, ObjectCache};
 use self::log_parts::LoadedPart;
@@ -50,8 +53,10 @@ pub struct PageReader {
     cache: ObjectCache,
     runs: Listing<Vec<RunName>>,
     snapshots: Listing<SnapshotListing>,
-    /// The listed runs that have a missing or damaged object.
-    unusable_runs: Mutex<BTreeSet<RunName>>,
+    /// The runs that had a missing or damaged object, with the time of that read.
+    unusable_runs: Mutex<BTreeMap<RunName, Instant>>,
+    /// Whether the archive is a branch that has been detached since it was opened.
+    is_detached: AtomicBool,
     /// An archive shares them with its sources.
     download_permits: Arc<Semaphore>,
     source: OnceCell<Option<Box<PageReader>>>,
@@ -131,6 +136,7 @@ impl PageReader {
             runs: Listing::default(),
             snapshots: Listing::default(),
             unusable_runs: Mutex::default(),
+            is_detached: AtomicBool::default(),
             download_permits,
         }
     }
@@ -155,10 +161,15 @@ impl PageReader {
     async fn find_parent_for(&self, position: Position) -> Result<Option<&Self>, ArchiveError> {
         if position >= self.archive.identity.start_position {
             return Ok(None);
-        } else if !self.archive.get_source().is_some_and(|source| source.is_branch) {
+        } else if !self.is_attached_branch() {
             return Err(ArchiveError::Expired { requested: position });
         }
         self.open_source().await
+    }
+
+    fn is_attached_branch(&self) -> bool {
+        self.archive.get_source().is_some_and(|source| source.is_branch)
+            && !self.is_detached.load(Relaxed)
     }
 
     pub(crate) fn get_format(&self) -> &dyn RecordFormat {
@@ -297,16 +308,20 @@ impl PageReader {
         let (mut has_listed_again, mut failed_runs) = (false, BTreeSet::new());
         loop {
             match read().await {
-                Err(ArchiveError::UnusableRun { run, .. }) if failed_runs.insert(run) => {
-                    self.unusable_runs.lock().expect("no holder of the lock panics").insert(run);
-                }
+                Err(ArchiveError::UnusableRun { run, .. }) if failed_runs.insert(run) => {}
                 // Since the listing, newer snapshots may have replaced old ones, or the source.
                 Err(_) if !has_listed_again => {
                     has_listed_again = true;
                     self.snapshots.expire().await;
+                    if self.is_attached_branch() && self.archive.is_import_complete().await? {
+                        self.is_detached.store(true, Relaxed);
+                    }
+                    // A run that another read has found unusable may be the only intact copy now.
+                    self.lock_unusable_runs().clear();
                 }
                 result => return result,
             }
+            self.lock_unusable_runs().extend(failed_runs.iter().map(|run| (*run, Instant::now())));
             self.expire_run_listing().await;
         }
     }

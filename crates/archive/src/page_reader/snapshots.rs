@@ -110,14 +110,14 @@ impl PageReader {
 
     async fn load_manifest(&self, name: SnapshotName) -> Result<Arc<Manifest>, ArchiveError> {
         let read_manifest = async {
-            match self.archive.find_manifest(name).await {
-                Err(error) if error.is_damage() => Ok(Manifest::default()),
-                result => result.map(Option::unwrap_or_default),
-            }
+            let manifest = self.archive.find_manifest(name).await?;
+            manifest.ok_or_else(|| ArchiveError::Missing { object: name.to_path().to_string() })
         };
-        self.cache
-            .load_value(CacheKey::Manifest(name.id), read_manifest, Manifest::get_memory_bytes)
-            .await
+        let key = CacheKey::Manifest(name.id);
+        match self.cache.load_value(key, read_manifest, Manifest::get_memory_bytes).await {
+            Err(error) if error.is_missing_or_damaged() => Ok(Arc::default()),
+            result => result,
+        }
     }
 
     /// Returns the page in `base`, and the position after which it lacks records.
