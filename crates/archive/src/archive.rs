@@ -18,15 +18,15 @@ use uuid::Uuid;
 use crate::backend::{Backend, MAX_SMALL_REQUESTS_IN_FLIGHT};
 use crate::envelope::{Envelope, FORMAT_VERSION};
 use crate::lineage_filter::LineageCache;
-use crate::paths::{IDENTITY_PATH, MANIFEST_DIRECTORY};
-use crate::restore::SOURCE_PINNED_PATH;
-use crate::source::SOURCE_LINKED_PATH;
+use crate::paths::{
+    IDENTITY_PATH, IMPORT_COMPLETE_PATH, MANIFEST_DIRECTORY, SOURCE_LINKED_PATH,
+    SOURCE_PINNED_PATH, TOMBSTONE_PATH,
+};
 use crate::{ArchiveError, ReadCounters, SourceLink};
 
 /// How long a request is retried if its failure would discard much work.
 const LONG_RETRY_TIMEOUT: Duration = Duration::from_mins(5);
 
-const IMPORT_COMPLETE_PATH: &str = "import-complete";
 const OBJECT_DIRECTORY: &str = "objects";
 
 /// The settings on which the meaning of the other objects depends.
@@ -90,6 +90,21 @@ impl Archive {
         Ok(archive)
     }
 
+    /// Opens the existing archive of `config` with its stored keys, even if nodes cannot open it.
+    pub(crate) async fn open_unlinked(config: ClusterConfig) -> Result<Self, ArchiveError> {
+        let archive = Self::connect(&config, false).await?.adopt_identity().await?;
+        Ok(Self { source: archive.identity.source.clone(), ..archive })
+    }
+
+    /// Returns the archive at the URL of `config`, if there is one, with its stored keys and even if
+    /// nodes cannot open it.
+    pub async fn find_unlinked(config: &ClusterConfig) -> Result<Option<Self>, ArchiveError> {
+        match Self::open_unlinked(config.clone()).await {
+            Err(ArchiveError::NotCreated { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Like [`Self::open`], but every write and deletion through the handle or its clones fails.
     pub async fn open_read_only(config: &ClusterConfig) -> Result<Self, ArchiveError> {
         let mut archive = Self::open(config).await?;
@@ -151,6 +166,10 @@ impl Archive {
     }
 
     pub(crate) fn get_envelope(&self, path: &Path) -> Envelope {
+        if path.as_ref() == TOMBSTONE_PATH {
+            // The next cluster on the prefix reads it, whatever its id is.
+            return Envelope { version: FORMAT_VERSION, id: Uuid::nil() };
+        }
         let version = if self.identity.archive_id.is_some() { FORMAT_VERSION } else { 1 };
         let id = if path.as_ref() == IDENTITY_PATH { self.cluster_id } else { self.get_id() };
         Envelope { version, id }
@@ -159,6 +178,7 @@ impl Archive {
     /// Writes `identity` unless the prefix has one. The objects of an archive must not precede it.
     async fn create_identity(&self, identity: Identity) -> Result<(), ArchiveError> {
         let path = IDENTITY_PATH.into();
+        self.finish_branch_deletion().await?;
         if !self.backend.has_archive_directory().await? {
             return self.write_json(&path, &identity, PutMode::Create).await;
         }
@@ -215,8 +235,26 @@ impl Archive {
         })
     }
 
-    /// Adopts the stored identity, which `archive create` may have replaced.
-    pub(crate) async fn load_identity(mut self) -> Result<Self, ArchiveError> {
+    /// Adopts the stored identity, which `archive create` may have replaced. It must have the
+    /// configuration's keys.
+    pub(crate) async fn load_identity(self) -> Result<Self, ArchiveError> {
+        let get_keys = |identity: &Identity| {
+            (identity.record_format.clone(), identity.start_position, identity.shard_count)
+        };
+        let expected_keys = get_keys(&self.identity);
+        let archive = self.adopt_identity().await?;
+        let stored = &archive.identity;
+        if get_keys(stored) != expected_keys {
+            return Err(ArchiveError::Invalid(format!(
+                "the archive at {} was created with record_format = {:?}, start_position = {} and \
+                 shard_count = {}; these keys cannot change",
+                archive.config.url, stored.record_format, stored.start_position, stored.shard_count
+            )));
+        }
+        Ok(archive)
+    }
+
+    async fn adopt_identity(mut self) -> Result<Self, ArchiveError> {
         let body = match self.find_body(&IDENTITY_PATH.into()).await {
             Ok(Some(body)) => body,
             Ok(None) => return Err(ArchiveError::NotCreated { url: self.config.url }),
@@ -231,19 +269,7 @@ impl Archive {
         if self.identity.archive_id != stored.archive_id {
             self.lineage_cache = Arc::default();
         }
-        self.identity.archive_id = stored.archive_id;
-        self.identity.import_source.clone_from(&stored.import_source);
-        self.identity.first_archived = stored.first_archived;
-        self.identity.creation_time = stored.creation_time;
-        self.identity.indexes_objects = stored.indexes_objects;
-        self.identity.source.clone_from(&stored.source);
-        if stored != self.identity {
-            return Err(ArchiveError::Invalid(format!(
-                "the archive at {} was created with record_format = {:?}, start_position = {} and \
-                 shard_count = {}; these keys cannot change",
-                self.config.url, stored.record_format, stored.start_position, stored.shard_count
-            )));
-        }
+        self.identity = stored;
         Ok(self)
     }
 
@@ -256,14 +282,20 @@ impl Archive {
         match self.find_body(&path.into()).await {
             // The object has no body, and its write starts only after what it marks.
             Err(ArchiveError::Corrupt { .. }) => Ok(true),
+            // It is a late write of an earlier archive on the prefix.
+            Err(ArchiveError::ForeignObject { .. }) => Ok(false),
             result => Ok(result?.is_some()),
         }
+    }
+
+    pub(crate) async fn write_marker(&self, path: &str) -> Result<(), ArchiveError> {
+        self.write_body(&path.into(), &[], PutMode::Overwrite).await
     }
 
     pub(crate) async fn mark_import_complete(&self) -> Result<(), ArchiveError> {
         // An earlier run may have crashed before its last manifest was durable.
         self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
-        self.write_body(&IMPORT_COMPLETE_PATH.into(), &[], PutMode::Overwrite).await?;
+        self.write_marker(IMPORT_COMPLETE_PATH).await?;
         if self.identity.source.is_some() {
             self.backend.delete(&SOURCE_LINKED_PATH.into()).await?;
             self.backend.delete(&SOURCE_PINNED_PATH.into()).await?;

@@ -137,13 +137,17 @@ impl Archive {
 
     /// Reads every snapshot that ends after `position`, and fails if one is damaged.
     pub async fn verify_snapshots_after(&self, position: Position) -> Result<(), ArchiveError> {
-        let archive = self.clone().with_long_retries();
-        let names = archive.list_snapshots(Position::MAX).await?;
+        let names = self.clone().with_long_retries().list_snapshots(Position::MAX).await?;
         for name in names.into_iter().filter(|name| name.end > position) {
-            let shards = archive.find_manifest(name).await?.unwrap_or_default().shards;
-            archive.verify_blocks(name, shards.into_values().flatten().collect()).await?;
+            self.verify_snapshot(name).await?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn verify_snapshot(&self, name: SnapshotName) -> Result<(), ArchiveError> {
+        let archive = self.clone().with_long_retries();
+        let shards = archive.find_manifest(name).await?.unwrap_or_default().shards;
+        archive.verify_blocks(name, shards.into_values().flatten().collect()).await
     }
 
     /// Returns whether the snapshot lacks no page. An import does not list those of a page server.
@@ -174,13 +178,16 @@ impl Archive {
         Ok(())
     }
 
-    /// In an archive that replaced a lost one, a late manifest of the lost one holds no shard.
+    /// In an archive that may have replaced a lost or deleted one, a late manifest of that one holds
+    /// no shard.
     pub(crate) async fn find_manifest(
         &self,
         name: SnapshotName,
     ) -> Result<Option<Manifest>, ArchiveError> {
         match self.find_json(&name.to_path()).await {
-            Err(ArchiveError::ForeignObject { .. }) if self.identity.first_archived.is_some() => {
+            Err(ArchiveError::ForeignObject { .. })
+                if self.identity.first_archived.is_some() || self.identity.source.is_some() =>
+            {
                 Ok(Some(Manifest::default()))
             }
             result => result,

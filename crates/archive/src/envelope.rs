@@ -147,6 +147,12 @@ impl Envelope {
     }
 }
 
+/// Returns the unverified id in `header`, unless that does not start an archive object.
+pub fn parse_envelope_id(header: &[u8]) -> Option<Uuid> {
+    let id_bytes = header.get(CHECKSUM_END..HEADER_BYTES).filter(|_| header.starts_with(MAGIC))?;
+    Uuid::from_slice(id_bytes).ok()
+}
+
 fn decompress_body(mut body: &[u8]) -> Option<Bytes> {
     let (stored, original) = (body.try_get_u32_le().ok()?, body.try_get_u32_le().ok()?);
     // The frame states its length too, so one damaged byte cannot cause a large allocation.

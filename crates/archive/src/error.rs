@@ -40,6 +40,18 @@ pub enum ArchiveError {
          it, or put it back"
     )]
     MissingSource { url: String },
+    /// The prefix of a branch's or a restore's source holds another archive.
+    #[error("the source archive at {url} has been replaced")]
+    ReplacedSource { url: String },
+    /// A branch, a restore or a pin is not deleted or taken over, because something needs it.
+    #[error("{0}")]
+    InUse(String),
+    /// The store has not kept an object that a restore or a detachment has written.
+    #[error(
+        "the copy's archive object {object} is missing or damaged, so the source is still needed; \
+         run the same command again"
+    )]
+    DamagedCopy { object: String },
     /// The prefix belongs to another cluster.
     #[error(
         "the archive belongs to cluster {owner}, but cluster_id is {cluster_id}: give each \

@@ -83,7 +83,10 @@ pub async fn import_pages(
     for stripe in extents.into_iter().flat_map(Extent::split_stripes) {
         stripes[ShardId::for_page(stripe.first, config.shard_count).0 as usize].push(stripe);
     }
-    let (archive, shards) = start_import(config, description, None).await?;
+    let archive = claim_import(config, description, None).await?;
+    let mut shards = archive.list_shards();
+    let snapshots = archive.find_snapshots(&shards, config.start_position).await?;
+    shards.0.retain(|shard| !snapshots.contains_key(shard));
     let resumed_shard_count = config.shard_count - shards.0.len() as u32;
     let source = ShardSource::Files { source, stripes };
     let page_count = write_initial_snapshots(&archive, shards, source, usize::MAX).await?;
@@ -101,12 +104,12 @@ impl Archive {
     }
 }
 
-/// Claims the archive for the import of `description`, and returns the shards that remain.
-pub(crate) async fn start_import(
+/// Claims the archive for the import of `description`.
+pub(crate) async fn claim_import(
     config: &ClusterConfig,
     description: String,
     source: Option<SourceLink>,
-) -> Result<(Archive, ShardSet), ArchiveError> {
+) -> Result<Archive, ArchiveError> {
     let archive = Archive::claim_prefix(config, Some(description.clone()), source).await?;
     let (has_started, is_complete) =
         tokio::try_join!(archive.has_started(), archive.is_import_complete())?;
@@ -122,10 +125,7 @@ pub(crate) async fn start_import(
             contents.unwrap_or("a started cluster"),
         )));
     }
-    let mut shards = archive.list_shards();
-    let snapshots = archive.find_snapshots(&shards, config.start_position).await?;
-    shards.0.retain(|shard| !snapshots.contains_key(shard));
-    Ok((archive, shards))
+    Ok(archive)
 }
 
 /// Writes the snapshots of `shards` at the start position. Returns their page count.
@@ -139,7 +139,13 @@ pub(crate) async fn write_initial_snapshots(
     run_limited_shard_tasks(shards, max_task_count, |queue| {
         let (archive, source) = (archive.clone(), source.clone());
         async move {
-            let mut writer = SnapshotWriter::new(archive.clone(), position);
+            let create_writer = || {
+                let mut writer = SnapshotWriter::new(archive.clone(), position);
+                // The published snapshot replaces the source archive for its shards.
+                writer.reads_back = matches!(*source, ShardSource::Archive(_));
+                writer
+            };
+            let mut writer = create_writer();
             let mut page_count = 0;
             for shard in queue {
                 let mut next_page = Some(PageId::default());
@@ -151,7 +157,7 @@ pub(crate) async fn write_initial_snapshots(
                 }
                 if writer.is_full() {
                     writer.publish(position).await?;
-                    writer = SnapshotWriter::new(archive.clone(), position);
+                    writer = create_writer();
                 }
             }
             writer.publish(position).await?;

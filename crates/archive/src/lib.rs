@@ -6,12 +6,14 @@
 //! | `owners/GENERATION` | The log that may write the archive, and its lineage. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `source-linked` | Exists while a restore or a branch serves from the source that `identity` names. |
-//! | `source-pinned` | Exists while that source has a pin for the restore. |
-//! | `branches/POSITION-ID` | The pin of a branch, or of an incomplete restore. |
+//! | `source-pinned` | Exists while that source has a pin for this archive. |
+//! | `deleted` | Without `identity`, it says that every other object is of a deleted branch. |
+//! | `branches/POSITION-ID`, `branch-copies/POSITION-ID` | The pin of a branch, or of an incomplete restore. |
 //! | `log/DIRECTORY/END-START-ORIGIN-TIME` | The batches from `START` to `END`. |
 //! | `log-start` | The position before which retention has deleted the log. |
 //! | `delays/END-START` | Says that the log from `START` to `END` was uploaded late. |
 //! | `ages` | The running time since earlier ends of the log, and the last known pins. |
+//! | `retention-start/POSITION-ID` | The highest one is the oldest position that can be pinned. |
 //! | `pins/NAME` | A position after which retention keeps the log. |
 //! | `packs/ID/INDEX` | Page images of one snapshot. |
 //! | `manifests/END-START-FIRST-LAST-ID-ORIGIN` | A snapshot's shards and their offsets in its packs. |
@@ -27,6 +29,8 @@
 
 mod archive;
 mod backend;
+mod branch_deletion;
+mod branch_pins;
 mod branches;
 mod catalog;
 mod direct_write;
@@ -62,6 +66,7 @@ mod shard_tasks;
 mod shared_segments;
 mod snapshot;
 mod source;
+mod source_copy;
 mod spill_file;
 mod unverified_snapshots;
 mod upload_delays;
@@ -69,7 +74,7 @@ mod zero_pages;
 
 pub use archive::Archive;
 pub use backend::ReadCounters;
-pub use branches::{BranchDetails, BranchPin};
+pub use branch_pins::{BranchDetails, BranchPin};
 pub use error::ArchiveError;
 pub use export::{export_pages, find_interrupted_export};
 pub use import::{Extent, PageSource, import_pages};

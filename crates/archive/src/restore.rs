@@ -5,16 +5,11 @@
 
 use std::time::Duration;
 
-use futures_util::FutureExt;
-use object_store::PutMode;
 use surgepage_config::ClusterConfig;
 use tokio::time::sleep;
 
-use crate::source::SOURCE_LINKED_PATH;
+use crate::paths::{SOURCE_LINKED_PATH, SOURCE_PINNED_PATH};
 use crate::{Archive, ArchiveError, ReconstructOptions, TransferSummary};
-
-/// Exists from the time at which the source's retention keeps the start position.
-pub(crate) const SOURCE_PINNED_PATH: &str = "source-pinned";
 
 const COMPLETION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -24,12 +19,21 @@ pub async fn link_restore(
     source: &Archive,
     target: &ClusterConfig,
 ) -> Result<Archive, ArchiveError> {
-    let check_sources = source.check_sources(target.start_position).map(Ok);
-    tokio::try_join!(source.check_target(target), check_sources)?.1?;
-    source.link_target(target, false).await
+    let archive = source.claim_restore(target, None).await?;
+    archive.link_source().await.map(|()| archive)
 }
 
 impl Archive {
+    /// Like [`link_restore`], but nothing can open the restore before [`Self::link_source`].
+    /// `position_request` is as in [`crate::SourceLink`].
+    pub async fn claim_restore(
+        &self,
+        target: &ClusterConfig,
+        position_request: Option<String>,
+    ) -> Result<Self, ArchiveError> {
+        self.claim_target(target, false, position_request).await
+    }
+
     /// Returns the URL of the source, if this archive needs it and nothing keeps its objects.
     pub async fn find_unpinned_source(&self) -> Result<Option<String>, ArchiveError> {
         let Some(link) = self.source.as_ref().filter(|link| !link.is_branch) else {
@@ -41,65 +45,38 @@ impl Archive {
         Ok((!is_safe).then(|| link.address.archive.url.clone()))
     }
 
-    /// Pins the start position of this restore in its source, after which its log takes records.
-    pub async fn pin_source(&self) -> Result<(), ArchiveError> {
-        if self.find_unpinned_source().await?.is_none() {
-            return Ok(());
-        }
-        let source = self.open_writable_source().await?.expect("an unpinned source exists");
-        let (config, position) = (self.get_cluster_config(), self.identity.start_position);
-        source.write_pin(&config, true).await?;
-        if let Err(error) = source.check_pin_is_timely(position).await {
-            // A concurrent run may have passed the same check earlier.
-            if self.find_unpinned_source().await?.is_some() {
-                source.delete_pin(position, self.cluster_id).await?;
-                return Err(error);
-            }
-        }
-        self.write_body(&SOURCE_PINNED_PATH.into(), &[], PutMode::Overwrite).await
-    }
-
-    /// Deletes the pin of this restore. A failure only costs the source space, so it is logged.
-    pub(crate) async fn unpin_source(&self) {
-        let (position, id) = (self.identity.start_position, self.cluster_id);
-        let delete_pin = async {
-            match self.open_writable_source().await? {
-                Some(source) if source.list_branch_pins().await?.contains(&(position, id)) => {
-                    source.delete_pin(position, id).await
-                }
-                _ => Ok(()),
-            }
-        };
-        if let Err(error) = delete_pin.await {
-            tracing::warn!(%error, "cannot delete the pin in the source; run `branch delete {id}` on it");
-        }
-    }
-
-    /// Copies the pages that remain in the source. If the source lacks one, and no node has started,
-    /// none can start until the restore is repeated.
+    /// Copies the pages that remain in the source. If the source lacks one, and neither a node nor a
+    /// branch uses this archive, none can until the restore is repeated.
     pub async fn complete_restore(
         &self,
         options: ReconstructOptions,
     ) -> Result<TransferSummary, ArchiveError> {
-        let shards = self.list_shards();
+        let copy_pages = async {
+            self.delete_damaged_copies().await?;
+            let summary = self.copy_shards(&self.list_shards(), options, usize::MAX).await?;
+            self.complete_copy().await.map(|()| summary)
+        };
         let result = tokio::select! {
-            result = self.copy_source_pages(&shards, options, usize::MAX) => Some(result),
+            result = copy_pages => Some(result),
             () = self.wait_for_other_copy() => None,
         };
         match result {
             Some(Ok(summary)) => Ok(summary),
             // The source may expire the pages as soon as another copy is complete.
             Some(Err(error)) if !self.is_import_complete().await? => {
-                if !error.is_outage() && self.unlink_source().await? {
-                    self.unpin_source().await;
+                if !error.is_outage() && !matches!(error, ArchiveError::DamagedCopy { .. }) {
+                    self.cancel_failed_restore().await;
                 }
                 Err(error)
             }
-            _ => Ok(TransferSummary {
-                position: self.identity.start_position,
-                page_count: 0,
-                resumed_shard_count: self.identity.shard_count,
-            }),
+            _ => {
+                self.try_unpin_source().await;
+                Ok(TransferSummary {
+                    position: self.identity.start_position,
+                    page_count: 0,
+                    resumed_shard_count: self.identity.shard_count,
+                })
+            }
         }
     }
 
@@ -111,23 +88,32 @@ impl Archive {
         sleep(COMPLETION_POLL_INTERVAL).await
     }
 
-    /// Keeps the nodes of an incomplete restore from starting, and returns `false` if one already has.
-    pub(crate) async fn unlink_source(&self) -> Result<bool, ArchiveError> {
-        if self.has_started().await? {
-            return Ok(false);
+    async fn cancel_failed_restore(&self) {
+        let Some(link) = &self.identity.source else { return };
+        let cancel =
+            async { self.cancel_restore(&link.open_archive(Self::open_unlinked).await?).await };
+        match cancel.await {
+            Ok(()) | Err(ArchiveError::InUse(_)) => {}
+            Err(error) => self.warn_about_pin(&error),
         }
-        // A log replica writes the owner before it reads the pin's marker.
-        let mut deleted_paths = Vec::new();
-        for path in [SOURCE_PINNED_PATH, SOURCE_LINKED_PATH] {
-            if self.has_marker(path).await? {
-                self.backend.delete(&path.into()).await?;
-                deleted_paths.push(path);
+    }
+
+    /// Releases the pin in `source`. An incomplete restore must be unused, and is unlinked first.
+    pub(crate) async fn cancel_restore(&self, source: &Self) -> Result<(), ArchiveError> {
+        if self.is_import_complete().await? {
+            return source.release_pin_of(self).await;
+        }
+        self.unlink_source().await?;
+        source.release_pin_of(self).await?;
+        // A concurrent `restore` may have seen the pin, and written either marker since.
+        if self.has_marker(SOURCE_PINNED_PATH).await? || self.has_marker(SOURCE_LINKED_PATH).await?
+        {
+            let result = self.unlink_source().await;
+            if result.is_err() && !self.is_import_complete().await? {
+                source.write_pin(self).await?;
             }
+            return result;
         }
-        let has_started = self.has_started().await?;
-        for path in deleted_paths.into_iter().filter(|_| has_started) {
-            self.write_body(&path.into(), &[], PutMode::Overwrite).await?;
-        }
-        Ok(!has_started)
+        Ok(())
     }
 }

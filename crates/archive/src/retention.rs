@@ -17,9 +17,10 @@ use surgepage_protocol::shard::ShardId;
 use uuid::Uuid;
 
 use crate::archive::parse_name_fields;
+use crate::branch_pins::build_position_path;
 use crate::catalog::{ShardSnapshot, SnapshotSelection};
 use crate::log_segment::LOG_START_PATH;
-use crate::paths::MANIFEST_DIRECTORY;
+use crate::paths::{MANIFEST_DIRECTORY, RETENTION_START_DIRECTORY};
 use crate::snapshot::{ABANDONED_AGE, PACK_DIRECTORY, SnapshotName, build_pack_directory};
 use crate::{Archive, ArchiveError, SegmentRange};
 
@@ -29,7 +30,7 @@ const SAMPLE_COUNT: u32 = 200;
 const PIN_DIRECTORY: &str = "pins";
 const AGES_PATH: &str = "ages";
 
-/// Exists only while no pass deletes past the `retention_start` in [`AGES_PATH`].
+/// Exists only while no pass deletes past the recorded start of the retention.
 const AGES_CURRENT_PATH: &str = "ages-current";
 
 /// How many leaders' last additions of time are remembered.
@@ -81,7 +82,7 @@ impl Ages {
         let log_ages = self.log_ends.iter_mut().map(|(_, age)| age);
         log_ages.chain(self.unpublished_objects.values_mut()).for_each(|age| *age += elapsed);
         for (position, _) in self.log_ends.extract_if(.., |(_, age)| *age >= retention) {
-            self.retention_start = position;
+            self.retention_start = self.retention_start.max(position);
         }
         if (self.log_ends.last())
             .is_none_or(|&(position, age)| position < log_end && age >= retention / SAMPLE_COUNT)
@@ -140,11 +141,14 @@ impl Archive {
         let mut write_result = self.write_json(&AGES_PATH.into(), &ages, PutMode::Overwrite).await;
         if write_result.is_ok() {
             *unrecorded_time = UnrecordedTime::default();
-            write_result =
-                self.write_body(&AGES_CURRENT_PATH.into(), &[], PutMode::Overwrite).await;
+            write_result = self.record_retention_start(ages.retention_start).await;
+        }
+        if write_result.is_ok() {
+            write_result = self.write_marker(AGES_CURRENT_PATH).await;
         } else {
             self.backend.delete(&AGES_CURRENT_PATH.into()).await?;
         }
+        write_result = write_result.and(self.repair_pins().await);
         let wal_pin = format!("{PIN_DIRECTORY}/{}-wal", self.identity.record_format);
         let wal_start = ages.pins.remove(&wal_pin).unwrap_or(Position::MAX);
         let oldest = ages.pins.into_values().fold(ages.retention_start, Position::min);
@@ -157,10 +161,26 @@ impl Archive {
 
     /// Without a readable object, every age starts again from zero.
     async fn read_ages(&self) -> Result<Ages, ArchiveError> {
-        match self.find_json(&AGES_PATH.into()).await {
-            Err(error) if error.is_damage() => Ok(Ages::default()),
-            result => result.map(Option::unwrap_or_default),
+        let mut ages: Ages = match self.find_json(&AGES_PATH.into()).await {
+            Err(error) if error.is_damage() => Ages::default(),
+            result => result?.unwrap_or_default(),
+        };
+        let starts = self.list_position_names(RETENTION_START_DIRECTORY).await?.into_iter();
+        let own_starts = starts.filter(|(_, id)| *id == self.get_id()).map(|(start, _)| start);
+        ages.retention_start = own_starts.fold(ages.retention_start, Position::max);
+        Ok(ages)
+    }
+
+    /// Records `start` in the name of an object, since a late write can replace [`AGES_PATH`] with
+    /// an earlier version.
+    async fn record_retention_start(&self, start: Position) -> Result<(), ArchiveError> {
+        let build_path = |(start, id)| build_position_path(RETENTION_START_DIRECTORY, start, id);
+        let names = self.list_position_names(RETENTION_START_DIRECTORY).await?;
+        if start > Position(0) && !names.contains(&(start, self.get_id())) {
+            self.write_marker(build_path((start, self.get_id())).as_ref()).await?;
         }
+        let superseded = names.into_iter().filter(|name| name.0 < start || name.1 != self.get_id());
+        self.delete_all(superseded.map(build_path).collect()).await
     }
 
     async fn read_pins(&self, pins: &mut BTreeMap<String, Position>) -> Result<(), ArchiveError> {

@@ -18,7 +18,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::PutMode;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use surgepage_format::{PAGE_SIZE, Page, PageId, Position};
+use surgepage_format::{PAGE_SIZE, Page, PageId, Position, compute_checksum};
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage, Origin};
 use surgepage_protocol::shard::ShardId;
 use surgepage_protocol::{Epoch, Term};
@@ -160,6 +160,8 @@ pub struct SnapshotWriter {
     pack: Vec<u8>,
     pack_index: u32,
     page_count: usize,
+    /// Whether each object is read and compared after its upload.
+    pub(crate) reads_back: bool,
 }
 
 impl SnapshotWriter {
@@ -176,6 +178,7 @@ impl SnapshotWriter {
             pack: Vec::new(),
             pack_index: 0,
             page_count: 0,
+            reads_back: false,
         }
     }
 
@@ -258,7 +261,14 @@ impl SnapshotWriter {
         }
         let (start, id) = (self.start, self.id);
         let name = SnapshotName { end, start, first_shard, last_shard, id, origin };
-        self.archive.write_json(&name.to_path(), &self.manifest, PutMode::Overwrite).await
+        self.archive.write_json(&name.to_path(), &self.manifest, PutMode::Overwrite).await?;
+        if self.reads_back
+            && self.archive.find_manifest(name).await.is_err_and(|error| error.is_damage())
+        {
+            self.archive.backend.delete(&name.to_path()).await?;
+            return Err(ArchiveError::DamagedCopy { object: name.to_path().to_string() });
+        }
+        Ok(())
     }
 
     /// Deletes the packs of a snapshot that will not be published. Retention deletes any that remain.
@@ -297,7 +307,14 @@ impl SnapshotWriter {
         let path = build_pack_path(self.id, self.pack_index);
         self.pack_index += 1;
         let pack = std::mem::take(&mut self.pack);
-        self.archive.backend.put(&path, pack, PutMode::Overwrite).await.map(drop)
+        let checksum = self.reads_back.then(|| compute_checksum(&pack));
+        self.archive.backend.put(&path, pack, PutMode::Overwrite).await?;
+        let Some(checksum) = checksum else { return Ok(()) };
+        match self.archive.backend.get(&path, None).await {
+            Ok(stored) if compute_checksum(&stored) == checksum => Ok(()),
+            Err(error) if error.is_outage() => Err(error),
+            _ => Err(ArchiveError::DamagedCopy { object: path.to_string() }),
+        }
     }
 }
 

@@ -3,22 +3,22 @@
 //! A shard without a snapshot is read from the source, at this archive's start position. The copy
 //! writes a snapshot of that position for each shard, after which the source is no longer needed.
 //! Nothing in the source changes, except for the pin of this archive.
+//!
+//! The archive is claimed and given its named objects first, then pinned, and linked last. Nothing
+//! opens it before the link. See journal/design/archive/branch-states.md.
 
 use std::collections::BTreeSet;
 
-use object_store::PutMode;
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use surgepage_config::{ArchiveConfig, ClusterConfig};
 use surgepage_format::Position;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
-use crate::import::{ShardSource, start_import, write_initial_snapshots};
-use crate::paths::MANIFEST_DIRECTORY;
-use crate::{Archive, ArchiveError, ReconstructOptions, TransferSummary};
-
-/// Exists while the archive can serve from its source, and needs it.
-pub(crate) const SOURCE_LINKED_PATH: &str = "source-linked";
+use crate::import::claim_import;
+use crate::paths::{SOURCE_LINKED_PATH, TOMBSTONE_PATH};
+use crate::{Archive, ArchiveError};
 
 /// What it takes to open the archive of another cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +66,28 @@ pub struct SourceLink {
     archive_id: Uuid,
     /// Whether the pages are copied only on request. The source then always has a pin.
     pub is_branch: bool,
+    /// The time or transaction that the command has resolved to the start position. Resolving it
+    /// again can give another position, or none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    position_request: Option<String>,
+}
+
+impl SourceLink {
+    /// Opens the source with `open`, and checks that it is the same archive.
+    pub(crate) async fn open_archive<Opening: Future<Output = Result<Archive, ArchiveError>>>(
+        &self,
+        open: impl FnOnce(ClusterConfig) -> Opening,
+    ) -> Result<Archive, ArchiveError> {
+        let url = self.address.archive.url.clone();
+        match open(self.address.to_config()).await {
+            Ok(source) if source.get_id() == self.archive_id => Ok(source),
+            Ok(_) | Err(ArchiveError::OtherCluster { .. }) => {
+                Err(ArchiveError::ReplacedSource { url })
+            }
+            Err(ArchiveError::NotCreated { .. }) => Err(ArchiveError::MissingSource { url }),
+            Err(error) => Err(error),
+        }
+    }
 }
 
 /// Returns the shards out of `other_count` that share pages with `shards`, which are out of `count`.
@@ -115,29 +137,70 @@ impl Archive {
 
     pub(crate) async fn open_writable_source(&self) -> Result<Option<Self>, ArchiveError> {
         let Some(link) = &self.source else { return Ok(None) };
-        let mut source = match Self::open(&link.address.to_config()).await {
-            Err(ArchiveError::NotCreated { url }) => Err(ArchiveError::MissingSource { url }),
-            result => result,
-        }?;
-        if source.get_id() != link.archive_id {
-            let url = &link.address.archive.url;
-            return Err(ArchiveError::Invalid(format!(
-                "the source archive at {url} has been replaced"
-            )));
-        }
+        let mut source = link.open_archive(async |config| Self::open(&config).await).await?;
         source.backend.read_counters = self.backend.read_counters.clone();
         Ok(Some(source))
     }
 
-    /// Creates the archive of `target`, whose nodes can then start with the pages that this archive
-    /// has at the `start_position` of `target`. It copies the named objects, except the directory
-    /// named after the record format, which that format's engine restores. It can be repeated.
-    pub(crate) async fn link_target(
+    /// Returns whether this archive has started with the pages of `source`.
+    pub fn has_source(&self, source: &Self) -> bool {
+        self.identity.source.as_ref().is_some_and(|link| link.archive_id == source.get_id())
+    }
+
+    /// Returns the start position, if an earlier command has asked for it as `position`, or as
+    /// `position_request`.
+    pub fn find_requested_position(
+        &self,
+        position: Option<Position>,
+        position_request: Option<&str>,
+    ) -> Option<Position> {
+        let stored_request = self.identity.source.as_ref()?.position_request.as_deref();
+        Some(self.identity.start_position).filter(|start| {
+            position == Some(*start)
+                || stored_request.is_some() && stored_request == position_request
+        })
+    }
+
+    /// Returns whether nodes or branches may have opened this branch or restore.
+    pub async fn has_been_linked(&self) -> Result<bool, ArchiveError> {
+        let (is_linked, has_started, pins) = tokio::try_join!(
+            self.has_marker(SOURCE_LINKED_PATH),
+            self.has_started(),
+            self.list_branch_pins()
+        )?;
+        // The last marker is written before the first is deleted.
+        Ok(is_linked || has_started || !pins.is_empty() || self.is_import_complete().await?)
+    }
+
+    /// Creates the unlinked archive of `target`, with the pages that this archive has at the
+    /// `start_position` of `target`. It copies the named objects, except the directory named after
+    /// the record format, which that format's engine restores. It can be repeated.
+    pub(crate) async fn claim_target(
         &self,
         target: &ClusterConfig,
         is_branch: bool,
+        position_request: Option<String>,
     ) -> Result<Self, ArchiveError> {
         let (position, url) = (target.start_position, &self.config.url);
+        self.check_target(target)?;
+        let earlier = Self::find_unlinked(target).await?.filter(|earlier| {
+            earlier.has_source(self) && earlier.identity.start_position == position
+        });
+        // An earlier run has checked the position, which may have left the retention since.
+        let is_checked = match &earlier {
+            Some(earlier) => {
+                earlier.has_been_linked().await?
+                    || earlier.is_pinned_in(self).await.unwrap_or(false)
+            }
+            None => false,
+        };
+        if !is_checked {
+            if is_branch {
+                self.check_grants_pins().await?;
+            }
+            let check_sources = self.check_sources(position).map(Ok);
+            tokio::try_join!(self.check_archived(position), check_sources)?.1?;
+        }
         let description = format!(
             "{}cluster {} at position {position}, from the archive {} at {url}",
             if is_branch { "a branch of " } else { "" },
@@ -145,20 +208,29 @@ impl Archive {
             self.get_id(),
         );
         let address = ArchiveAddress::new(&self.get_cluster_config())?;
-        let link = SourceLink { address, archive_id: self.get_id(), is_branch };
-        let (mut archive, shards) = start_import(target, description, Some(link.clone())).await?;
+        let link = SourceLink { address, archive_id: self.get_id(), is_branch, position_request };
+        let mut archive = claim_import(target, description, Some(link.clone())).await?;
         // The nodes of a linked archive may have changed its objects since.
-        if !shards.0.is_empty() && !archive.has_marker(SOURCE_LINKED_PATH).await? {
+        if !archive.has_been_linked().await? {
             self.copy_objects(&archive).await?;
         }
         if !archive.is_import_complete().await? {
-            // A restore that release 0.2.0 has begun names no source, and can only be completed.
-            if archive.identity.source.is_some() {
-                archive.write_body(&SOURCE_LINKED_PATH.into(), &[], PutMode::Overwrite).await?;
-            }
             archive.source = Some(link);
         }
         Ok(archive)
+    }
+
+    /// Lets nodes and branches open this claimed branch or restore.
+    pub async fn link_source(&self) -> Result<(), ArchiveError> {
+        // A restore that release 0.2.0 has begun names no source, and can only be completed.
+        if self.source.is_some() && self.can_serve_from_source() {
+            if self.is_branch() {
+                // It is from a deletion that was interrupted before its commit.
+                self.backend.delete(&TOMBSTONE_PATH.into()).await?;
+            }
+            self.write_marker(SOURCE_LINKED_PATH).await?;
+        }
+        self.check_identity().await
     }
 
     /// Fails if a repeated command would pass a cluster that has taken writes off as a new one.
@@ -172,8 +244,8 @@ impl Archive {
         Ok(())
     }
 
-    /// Checks what a target needs to start from this archive, without reading pages or log.
-    pub(crate) async fn check_target(&self, target: &ClusterConfig) -> Result<(), ArchiveError> {
+    /// Checks the configuration of a target that is to start from this archive.
+    fn check_target(&self, target: &ClusterConfig) -> Result<(), ArchiveError> {
         let record_format = &self.identity.record_format;
         if target.cluster_id == self.cluster_id || target.record_format != *record_format {
             return Err(ArchiveError::Invalid(format!(
@@ -186,53 +258,12 @@ impl Archive {
                 "the target's archive at {target_url} contains the source's; give it another url"
             )));
         }
-        self.check_archived(target.start_position).await
+        Ok(())
     }
 
     /// Returns whether the nodes of this archive can start before its pages are copied.
     pub fn can_serve_from_source(&self) -> bool {
         self.identity.source.is_some()
-    }
-
-    /// Returns those of `shards` whose pages at the start position only the source has.
-    pub async fn list_uncopied_shards(&self, shards: &ShardSet) -> Result<ShardSet, ArchiveError> {
-        if self.source.is_none() || self.is_import_complete().await? {
-            return Ok(ShardSet::default());
-        }
-        let snapshots = self.find_readable_snapshots(shards, self.identity.start_position).await?;
-        Ok(ShardSet(
-            shards.0.iter().copied().filter(|shard| !snapshots.contains_key(shard)).collect(),
-        ))
-    }
-
-    /// Copies those of `shards` that are not copied yet from the source, with up to `task_count`
-    /// at once. Once no shard remains, the archive is independent. Any number of copies may overlap.
-    pub async fn copy_source_pages(
-        &self,
-        shards: &ShardSet,
-        options: ReconstructOptions,
-        task_count: usize,
-    ) -> Result<TransferSummary, ArchiveError> {
-        let (position, uncopied) =
-            (self.identity.start_position, self.list_uncopied_shards(shards).await?);
-        let resumed_shard_count = (shards.0.len() - uncopied.0.len()) as u32;
-        let mut page_count = 0;
-        if !uncopied.0.is_empty() {
-            let reconstruction = self.reconstruct_pages(&uncopied, position, options).await?;
-            let source = ShardSource::Archive(Box::new(reconstruction));
-            page_count = write_initial_snapshots(self, uncopied, source, task_count).await?;
-        }
-        if let Some(link) = &self.source
-            && self.list_uncopied_shards(&self.list_shards()).await?.0.is_empty()
-        {
-            // Nothing would repeat the deletion after the mark.
-            if !link.is_branch {
-                self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
-                self.unpin_source().await;
-            }
-            self.mark_import_complete().await?;
-        }
-        Ok(TransferSummary { position, page_count, resumed_shard_count })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 
-use surgepage_archive::ArchiveError;
+use surgepage_archive::{Archive, ArchiveError};
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_postgres::{Lsn, WalCutter};
@@ -175,6 +175,16 @@ impl RestoredDatabase {
             }
         }
         Ok(Some(cutter.get_position()))
+    }
+
+    /// Returns whether `target` is a PostgreSQL cluster whose `archive` has no snapshot.
+    pub async fn is_missing(target: &ClusterConfig, archive: Archive) -> Result<bool> {
+        if target.record_format != "postgres" {
+            return Ok(false);
+        }
+        let store = MetadataStore::open_lazily(target)?;
+        store.replace_archive(archive);
+        Ok(store.list_consistent_positions().await?.is_empty())
     }
 
     /// Writes the snapshot and its WAL to the archive of `target`, whose pages are restored.

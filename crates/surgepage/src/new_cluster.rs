@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use surgepage_archive::Archive;
 use surgepage_config::ClusterConfig;
+use surgepage_format::Position;
+use surgepage_local_cluster::LocalCluster;
 use surgepage_postgres_compute::RestoredDatabase;
 
 use crate::arguments::ClusterArguments;
@@ -32,28 +34,67 @@ pub struct NewClusterArguments {
     shard_count: Option<u32>,
 }
 
-/// A target that has not been written to, and its source.
+/// A target that this run has not written to, and its source.
 pub struct NewCluster {
     pub source_config: ClusterConfig,
     /// It is read-only.
     pub source: Archive,
     pub config: ClusterConfig,
     pub config_path: PathBuf,
-    pub database: Option<RestoredDatabase>,
+    /// `--at` or `--before-xid`, which the target's archive records.
+    pub position_request: Option<String>,
+    /// PostgreSQL's metadata, unless the target has it.
+    database: Option<RestoredDatabase>,
 }
 
 impl NewClusterArguments {
+    /// Returns the target's configuration and archive, if an earlier run has claimed that archive.
+    async fn find_earlier_target(
+        &self,
+        source: &Archive,
+    ) -> anyhow::Result<Option<(ClusterConfig, Archive)>> {
+        let path = match (&self.local_directory, &self.target) {
+            (Some(directory), _) if LocalCluster::exists(directory) => {
+                LocalCluster::open(&std::env::current_exe()?, directory)?.get_config_path()
+            }
+            (_, Some(path)) => path.clone(),
+            _ => return Ok(None),
+        };
+        let config = ClusterConfig::load(&path)?;
+        match Archive::find_unlinked(&config).await {
+            Ok(archive) => {
+                Ok(Some(config).zip(archive.filter(|archive| archive.has_source(source))))
+            }
+            Err(error) if error.is_outage() => Err(error.into()),
+            // The claim reports a target that cannot be used.
+            Err(_) => Ok(None),
+        }
+    }
+
     /// Checks the position, and creates the directory of a local cluster.
     pub async fn prepare_cluster(self) -> anyhow::Result<NewCluster> {
         let source_config = self.cluster.load_config()?;
-        let position = self.position.find_position(&source_config).await?;
-        let (source, position) = open_archive_at(&source_config, position).await?;
-        let (result, database) = tokio::join!(
-            source.check_archived(position),
-            RestoredDatabase::prepare(&source_config, position)
-        );
-        result?;
-        let database = database?;
+        let source = Archive::open_read_only(&source_config).await?;
+        let (earlier, position_request) =
+            (self.find_earlier_target(&source).await?, self.position.format_request());
+        let resumed_position = earlier.as_ref().and_then(|(_, archive)| {
+            archive
+                .find_requested_position(self.position.get_position(), position_request.as_deref())
+        });
+        let position = match resumed_position {
+            Some(position) => position,
+            None => {
+                let position = self.position.find_position(&source_config).await?;
+                let (_, position) = open_archive_at(&source_config, position).await?;
+                source.check_archived(position).await.map(|()| position)?
+            }
+        };
+        let database = match earlier {
+            Some((config, archive)) => {
+                prepare_resumed_database(&source_config, config, archive, position).await?
+            }
+            None => RestoredDatabase::prepare(&source_config, position).await?,
+        };
         let shard_count = self.shard_count.unwrap_or(source_config.shard_count);
         let config_path = match self.local_directory {
             Some(directory) => prepare_local_cluster(&directory, |config| {
@@ -74,17 +115,41 @@ impl NewClusterArguments {
         config
             .validate()
             .map_err(|reason| UsageError(format!("shard_count = {shard_count}: {reason}")))?;
-        Ok(NewCluster { source_config, source, config, config_path, database })
+        Ok(NewCluster { source_config, source, config, config_path, position_request, database })
+    }
+}
+
+/// Returns the metadata that remains to be uploaded to the `archive` of an earlier run.
+async fn prepare_resumed_database(
+    source_config: &ClusterConfig,
+    config: ClusterConfig,
+    archive: Archive,
+    position: Position,
+) -> anyhow::Result<Option<RestoredDatabase>> {
+    let has_started = archive.has_started().await?;
+    let is_missing = RestoredDatabase::is_missing(&config, archive).await?;
+    if has_started && !is_missing {
+        return Ok(None);
+    }
+    match RestoredDatabase::prepare(source_config, position).await {
+        // No primary has run without it. It precedes the claim, which can refuse a started cluster.
+        Ok(Some(database)) if has_started && config.start_position == position => {
+            database.upload(&config).await?;
+            eprintln!("uploaded PostgreSQL's metadata, which an earlier run had left out");
+            Ok(None)
+        }
+        // The pin does not keep the source's metadata, of which the target has its own copy.
+        Err(_) if !is_missing => Ok(None),
+        result => Ok(result?),
     }
 }
 
 impl NewCluster {
-    /// Adds what the nodes need beside the pages, unless they have started. The archive must exist.
-    pub async fn finish(&mut self) -> anyhow::Result<()> {
+    /// Links the target's `archive`, and adds what the nodes need beside the pages.
+    pub async fn finish(&mut self, archive: &Archive) -> anyhow::Result<()> {
         let Self { config, config_path, database, .. } = self;
-        if let Some(database) = database.take()
-            && !Archive::open(config).await?.has_started().await?
-        {
+        archive.link_source().await?;
+        if let Some(database) = database.take() {
             database.upload(config).await?;
         }
         update_config_file(config_path, config).with_context(|| {

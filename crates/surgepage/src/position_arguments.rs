@@ -29,6 +29,18 @@ pub struct PositionArguments {
 }
 
 impl PositionArguments {
+    /// Returns `--position`.
+    pub fn get_position(&self) -> Option<Position> {
+        self.position
+    }
+
+    /// Returns `--at` or `--before-xid` as text that is equal for equal values.
+    pub fn format_request(&self) -> Option<String> {
+        let time = self.time.and_then(|time| Timestamp::try_from(time).ok());
+        let time_text = time.map(|time| format!("--at {time}"));
+        time_text.or(self.before_xid.map(|xid| format!("--before-xid {xid}")))
+    }
+
     /// Returns the position that the options name, if they do.
     pub async fn find_position(&self, config: &ClusterConfig) -> anyhow::Result<Option<Position>> {
         Ok(resolve_position(config, self.time, self.before_xid).await?.or(self.position))

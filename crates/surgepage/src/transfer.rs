@@ -56,7 +56,7 @@ async fn wait_until_archived(
     position: Option<Position>,
 ) -> anyhow::Result<(Archive, Position)> {
     let archive = Archive::open_read_only(config).await?;
-    let archived = archive.find_last_segment_end().await?;
+    let archived = archive.find_log_end().await?;
     if let Some(position) = position.filter(|position| *position <= archived) {
         return Ok((archive, position));
     }
@@ -64,7 +64,15 @@ async fn wait_until_archived(
         let client = Client::new(config)?.with_timeout(LOG_SERVICE_TIMEOUT);
         anyhow::Ok((client.get_saved_position().await?, client))
     };
-    let (saved, client) = connect.await.with_context(|| {
+    let connection = connect.await;
+    // The gap before `position` is no upload in flight, and a later snapshot can make it irrelevant.
+    if connection.is_err()
+        && let Some(position) = position
+        && position <= archive.find_last_segment_end().await?
+    {
+        return Ok((archive, position));
+    }
+    let (saved, client) = connection.with_context(|| {
         format!(
             "the log service does not answer; without it, the newest available position is the end \
              of the archived log, --position {archived}"

@@ -12,7 +12,7 @@ use object_store::{ObjectMeta, PutMode};
 use rustix::fs::{Advice, Timespec, Timestamps, UTIME_NOW, fadvise};
 
 use crate::direct_write::{CHUNK_BYTES, write_direct};
-use crate::paths::IDENTITY_PATH;
+use crate::paths::{IDENTITY_PATH, TOMBSTONE_PATH};
 
 /// Holds objects while they are written.
 pub const STAGING_DIRECTORY: &str = "staging";
@@ -46,7 +46,15 @@ pub fn create_root(root: &Path) -> io::Result<()> {
     root.ancestors().skip(1).take(missing_count).try_for_each(|path| File::open(path)?.sync_all())
 }
 
-pub fn check_identity_file(root: &Path) -> io::Result<()> {
+/// A deleted branch can be listed, but takes no write.
+pub fn check_mounted(root: &Path) -> io::Result<()> {
+    check_identity_file(root).or_else(|error| match fs::exists(root.join(TOMBSTONE_PATH))? {
+        true => Ok(()),
+        false => Err(error),
+    })
+}
+
+fn check_identity_file(root: &Path) -> io::Result<()> {
     if fs::exists(root.join(IDENTITY_PATH))? {
         return Ok(());
     }
@@ -139,7 +147,7 @@ pub fn sync_deletion(root: &Path, file: &Path) -> io::Result<()> {
             result => return result?.sync_all(),
         }
     }
-    check_identity_file(root)
+    check_mounted(root)
 }
 
 /// Makes the entries of `directory` durable, whoever wrote them.

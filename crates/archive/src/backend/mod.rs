@@ -31,7 +31,9 @@ use surgepage_config::ArchiveConfig;
 use self::hedging::{Hedging, RequestClass};
 use self::retry::{STALL_TIMEOUT, collect_items, wait_for_reply};
 use crate::ArchiveError;
-use crate::paths::{IDENTITY_PATH, LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY};
+use crate::paths::{
+    IDENTITY_PATH, LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY, TOMBSTONE_PATH,
+};
 
 /// Enough parallel segments for 880 MB/s, at 50 ms for each request and 60 MB/s for each connection.
 pub const MAX_WRITES_IN_FLIGHT: usize = 20;
@@ -118,10 +120,8 @@ impl Backend {
     /// which retention would conclude that no snapshot needs the packs.
     pub async fn check_mounted(&self) -> Result<(), ArchiveError> {
         let Some(root) = self.directory.clone() else { return Ok(()) };
-        run_blocking(move || {
-            directory::check_identity_file(&root).map_err(ArchiveError::for_file(&root))
-        })
-        .await
+        run_blocking(move || directory::check_mounted(&root).map_err(ArchiveError::for_file(&root)))
+            .await
     }
 
     /// Returns whether the root holds log, snapshots or owners, with or without an identity.
@@ -304,20 +304,13 @@ impl Backend {
     /// Fails if `path` may exist although its request has found nothing: a directory can be
     /// unmounted, and a gateway can answer 404 for an object that it lists.
     async fn confirm_absence(&self, path: &Path, timeout: Duration) -> Result<(), ArchiveError> {
+        let precedes_archive = [IDENTITY_PATH, TOMBSTONE_PATH].contains(&path.as_ref());
         if self.directory.is_some() {
-            return if path.as_ref() == IDENTITY_PATH {
-                Ok(())
-            } else {
-                self.check_mounted().await
-            };
+            return if precedes_archive { Ok(()) } else { self.check_mounted().await };
         }
         match self.check_unlisted(path, timeout).await {
             // Some servers create a bucket at its first write. The library has no distinct error.
-            Err(error)
-                if path.as_ref() == IDENTITY_PATH && error.to_string().contains("NoSuchBucket") =>
-            {
-                Ok(())
-            }
+            Err(error) if precedes_archive && error.to_string().contains("NoSuchBucket") => Ok(()),
             result => result,
         }
     }

@@ -15,7 +15,7 @@ use crate::page_reader::{assert_positions_match, build_run, create_reader};
 use crate::pages::expire_log;
 
 /// Returns an archive with three snapshots of each shard, and an index.
-async fn create_parent() -> Result<Fixture> {
+pub async fn create_parent() -> Result<Fixture> {
     let parent = Fixture::create().await?;
     parent.upload_log(0..RECORD_COUNT, 100).await?;
     for indexes in [210..300, 1000..1100, 1700..1750] {
@@ -28,7 +28,7 @@ async fn create_parent() -> Result<Fixture> {
 }
 
 /// Compares both single reads and a rebuild with the model.
-async fn assert_cluster_matches(fixture: &Fixture, record_counts: &[usize]) -> Result<()> {
+pub async fn assert_cluster_matches(fixture: &Fixture, record_counts: &[usize]) -> Result<()> {
     assert_positions_match(fixture, &create_reader(&fixture.archive), record_counts.to_vec())
         .await?;
     for &record_count in record_counts {
@@ -94,15 +94,18 @@ async fn deleting_a_branch_frees_its_space_and_keeps_the_pin_of_another() -> Res
     let parent_files = parent.list_files("");
     Archive::delete_branch(&first.config).await?;
     assert!(first.list_files("").is_empty());
-    assert_eq!(parent.list_files("").len(), parent_files.len() - 1);
+    assert_eq!(parent.list_files("").len(), parent_files.len() - 2, "a pin has two copies");
     // A damaged pin still holds.
-    fs::write(&parent.list_files("branches")[0], [])?;
+    for directory in ["branches", "branch-copies"] {
+        fs::write(&parent.list_files(directory)[0], [])?;
+    }
     expire_log(&parent.archive, Position::MAX).await?;
     assert_cluster_matches(&second, &[650]).await?;
 
     let pins = parent.archive.list_branches().await?;
     assert_eq!(Vec::from_iter(pins.iter().map(|pin| pin.id)), [second.config.cluster_id]);
-    parent.archive.delete_listed_branch(&pins[0], false).await?;
+    assert_error(parent.archive.delete_listed_branch(&pins[0], false).await, "pin is damaged");
+    parent.archive.delete_listed_branch(&pins[0], true).await?;
     expire_log(&parent.archive, Position::MAX).await?;
     let counts =
         ["manifests", "packs", "log", "page-index/roots"].map(|name| parent.list_files(name).len());
@@ -215,7 +218,7 @@ async fn restore_serves_before_its_copy_and_refuses_a_source_with_a_gap() -> Res
 }
 
 /// Links a restore of `source` after `record_count` records, in the directory `name`.
-async fn link_target(
+pub async fn link_target(
     source: &Fixture,
     name: &str,
     record_count: usize,
@@ -285,7 +288,7 @@ async fn pin_of_a_restore_outlasts_its_archive_until_that_is_stated_to_be_lost()
     link_target(&source, "target", 650).await?.1.pin_source().await?;
     fs::remove_dir_all(source.directory.path().join("target"))?;
     let pins = source.archive.list_branches().await?;
-    assert_error(source.archive.delete_listed_branch(&pins[0], false).await, "--restore-is-lost");
+    assert_error(source.archive.delete_listed_branch(&pins[0], false).await, "--is-lost");
     assert_eq!(source.archive.list_branches().await?.len(), 1);
     source.archive.delete_listed_branch(&pins[0], true).await?;
     assert!(source.archive.list_branches().await?.is_empty());

@@ -92,6 +92,17 @@ impl Fixture {
         let config =
             ClusterConfig { shard_count, ..build_config(archive, self.get_position(record_count)) };
         self.archive.create_branch(&config).await?;
+        Ok(Self { directory, ..self.open_descendant(&config, record_count, seed).await? })
+    }
+
+    /// Opens the branch or restore `config`, whose records after `record_count` depend on `seed`.
+    pub async fn open_descendant(
+        &self,
+        config: &ClusterConfig,
+        record_count: usize,
+        seed: usize,
+    ) -> Result<Self, ArchiveError> {
+        let (directory, config) = (TempDir::new().unwrap(), config.clone());
         let own_records =
             (record_count..RECORD_COUNT).map(|index| generate_record(seed * RECORD_COUNT + index));
         let records = self.records[..record_count].iter().cloned().chain(own_records).collect();

@@ -1,12 +1,16 @@
 //! Tests of the archive against an in-memory model, in a directory and on an S3 server.
 
+mod branch_faults;
 mod branches;
 mod compatibility;
 mod damaged_objects;
 mod export;
 mod fixture;
+mod interrupted_commands;
 mod lineage;
 mod log;
+mod long_lived_reader;
+mod mock_store;
 mod named_objects;
 mod ownership;
 mod page_reader;

@@ -31,7 +31,7 @@ const SMALL_BLOCKS: IndexOptions = IndexOptions {
     max_chain_nanos: u64::MAX,
 };
 
-fn build_reader_options(format: Arc<dyn RecordFormat>) -> ReaderOptions {
+pub fn build_reader_options(format: Arc<dyn RecordFormat>) -> ReaderOptions {
     ReaderOptions { format, cache_bytes: 4 << 20, runs_in_flight: 4, segments_in_flight: 2 }
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use surgepage_archive::{Archive, BranchPin};
@@ -61,9 +61,10 @@ enum Action {
     Delete {
         /// A branch of --cluster, from `branch list` [default: --cluster is the branch]
         id: Option<Uuid>,
-        /// State that the missing archive of the incomplete restore ID is deleted, not unmounted
-        #[arg(long, requires = "id")]
-        restore_is_lost: bool,
+        /// State that the unreachable archive of ID is lost for good, and delete only its pin. A
+        /// cluster that still uses that archive, or a branch of it, loses its pages
+        #[arg(long, requires = "id", visible_alias = "restore-is-lost")]
+        is_lost: bool,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -107,8 +108,12 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         Action::Create { new_cluster, output } => {
             let mut cluster = new_cluster.prepare_cluster().await?;
             let (id, position) = (cluster.config.cluster_id, cluster.config.start_position);
-            Archive::open(&cluster.source_config).await?.create_branch(&cluster.config).await?;
-            cluster.finish().await?;
+            let request = cluster.position_request.take();
+            let branch = cluster.source.claim_branch(&cluster.config, request).await?;
+            // The nodes of a linked branch can start at any time.
+            let unused_result = branch.check_unused().await;
+            cluster.finish(&branch).await?;
+            unused_result?;
             let path = cluster.config_path;
             output.print(&json!({"id": id, "position": position, "cluster": path}), |_| {
                 format!(
@@ -135,8 +140,8 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 format!("{text}\nthe cluster is independent of its parent")
             })
         }
-        Action::Delete { id, restore_is_lost, common: CommonArguments { cluster, output } } => {
-            let id = delete_branch(&cluster.load_config()?, id, restore_is_lost).await?;
+        Action::Delete { id, is_lost, common: CommonArguments { cluster, output } } => {
+            let id = delete_branch(&cluster.load_config()?, id, is_lost).await?;
             output.print(&json!({"id": id}), |_| {
                 format!("deleted branch {id}; its nodes' data directories can be removed")
             })
@@ -148,7 +153,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
 async fn delete_branch(
     config: &ClusterConfig,
     id: Option<Uuid>,
-    is_restore_lost: bool,
+    is_lost: bool,
 ) -> anyhow::Result<Uuid> {
     let Some(id) = id.filter(|id| *id != config.cluster_id) else {
         let status = Client::new(config)?.with_timeout(STATUS_TIMEOUT).get_cluster_status().await;
@@ -162,9 +167,12 @@ async fn delete_branch(
         return Ok(config.cluster_id);
     };
     let archive = Archive::open(config).await?;
-    let pin = archive.list_branches().await?.into_iter().find(|pin| pin.id == id);
-    let pin = pin.with_context(|| format!("cluster {} has no branch {id}", config.cluster_id))?;
-    archive.delete_listed_branch(&pin, is_restore_lost).await?;
+    let mut pins = archive.list_branches().await?;
+    pins.retain(|pin| pin.id == id);
+    ensure!(!pins.is_empty(), "cluster {} has no branch {id}", config.cluster_id);
+    for pin in pins {
+        archive.delete_listed_branch(&pin, is_lost).await?;
+    }
     Ok(id)
 }
 

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use serde::Serialize;
-use surgepage_archive::{TransferSummary, link_restore};
+use surgepage_archive::TransferSummary;
 
 use crate::arguments::OutputArguments;
 use crate::new_cluster::NewClusterArguments;
+use crate::record_format::create_record_format;
 use crate::transfer::{build_reconstruct_options, format_summary};
 
 /// Create a new cluster from the pages of an archived position
@@ -46,16 +47,21 @@ struct Outcome {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (start_time, mut cluster) =
         (Instant::now(), arguments.new_cluster.prepare_cluster().await?);
-    let archive = link_restore(&cluster.source, &cluster.config).await?;
     let (position, path) = (cluster.config.start_position, cluster.config_path.clone());
+    // A binary without the record format must refuse the copy before anything is written.
+    if !arguments.no_wait {
+        create_record_format(&cluster.source_config)?;
+    }
+    let archive =
+        cluster.source.claim_restore(&cluster.config, cluster.position_request.take()).await?;
     let start_text = format!("start the new cluster's nodes from {}", path.display());
     let serves_from_source = archive.get_source().is_some() && archive.can_serve_from_source();
+    if serves_from_source && arguments.no_wait {
+        archive.check_unused().await?;
+    }
+    let pin_result = archive.pin_source().await;
     if serves_from_source {
-        if arguments.no_wait {
-            archive.check_unused().await?;
-        }
-        let (pin_result, result) = tokio::join!(archive.pin_source(), cluster.finish());
-        result?;
+        cluster.finish(&archive).await?;
         let url = cluster.source.get_url();
         let mut text = format!("position {position} is ready to serve: {start_text}");
         if let Err(error) = &pin_result {
@@ -78,7 +84,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = build_reconstruct_options(&cluster.source_config, &directory)?;
     let summary = archive.complete_restore(options).await?;
     if !serves_from_source {
-        cluster.finish().await?;
+        cluster.finish(&archive).await?;
     }
     arguments.output.print(&Outcome { summary, is_independent: true, accepts_writes: true }, |_| {
         let text = format_summary("restored", &summary, start_time);

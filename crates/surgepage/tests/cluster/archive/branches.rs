@@ -183,6 +183,10 @@ async fn restore_keeps_its_position_past_the_retention_of_a_running_source() {
         archive.check_archived(history.end).await.err()
     })
     .await;
+    let (position, path) = (history.end.to_string(), restored.get_config_path());
+    let options =
+        ["--position", &position, "--shard-count", "5", "--target", path.to_str().unwrap()];
+    source.run_command(&[&["restore", "--no-wait"][..], &options].concat()).expect_success();
     restored.start_and_wait().await;
     append_and_compare(&restored.connect(), &mut history, 50_000).await;
 }
@@ -270,4 +274,42 @@ async fn plain_restore_finds_damage_before_its_cluster_can_take_writes() {
         source.run_command(&["branch", "list", "--json"]).expect_json(),
         serde_json::json!([])
     );
+}
+
+#[tokio::test]
+async fn restore_without_its_record_format_writes_nothing() {
+    let [source, target] = [(); 2].map(|()| {
+        TestCluster::create(ClusterLayout::default(), |config| {
+            config.record_format = "ledger".to_owned()
+        })
+    });
+    let archive = Archive::open_or_create(source.get_config()).await.unwrap();
+    let path = target.get_config_path();
+    source
+        .run_command(&["restore", "--position", "0", "--target", path.to_str().unwrap()])
+        .expect_error(2, "ledger");
+    assert!(archive.list_branches().await.unwrap().is_empty());
+    assert!(Archive::find_unlinked(target.get_config()).await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn archived_log_of_an_export_ends_before_an_upload_in_flight() {
+    let (source, mut history) = start_with_history(50_000).await;
+    let (client, gap_start) = (source.connect(), history.end);
+    for _ in 0..2 {
+        history.append_records(&client.open_writer().await.unwrap(), 50_000).await;
+        wait_until_archived(&client, history.end).await;
+    }
+    source.kill_all();
+    let archive = Archive::open(source.get_config()).await.unwrap();
+    let mut segments = archive.list_segments_after(gap_start).await.unwrap();
+    segments.retain(|segment| segment.range.start <= gap_start);
+    for segment in segments {
+        let path = source.directory.path().join("archive").join(segment.to_path().as_ref());
+        fs::remove_file(path).unwrap();
+    }
+    let output_path = source.directory.path().join("export");
+    source
+        .run_command(&["export", "--output", output_path.to_str().unwrap()])
+        .expect_error(1, &format!("--position {gap_start}"));
 }

@@ -111,6 +111,7 @@ impl Scenario for ArchiveScenario {
         Row::new("log-start", |path| path.ends_with("log-start")),
         Row::new("ages", |path| path.ends_with("ages")),
         Row::new("ages-current", |path| path.ends_with("ages-current")),
+        Row::new("retention-start", |path| is_under(path, "retention-start")),
         Row::new("index roots", |path| is_under(path, "page-index/roots")),
         Row::new("index packs", |path| is_under(path, "page-index/packs")),
         Row::new("pins", |path| is_under(path, "pins")),

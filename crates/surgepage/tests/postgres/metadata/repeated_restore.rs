@@ -1,4 +1,4 @@
-//! A restore that repeats an interrupted one may choose a newer snapshot.
+//! A restore that repeats an interrupted one.
 
 use std::process::Command;
 
@@ -9,7 +9,7 @@ use surgepage_local_postgres::NodeProcess;
 use super::{
     list_objects, publish_snapshot, run_cluster_command, save_record_after, wait_until_restorable,
 };
-use crate::harness::{BINARY, TIMEOUT, TestDatabase};
+use crate::harness::{BINARY, TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 
 #[test]
 fn repeated_restore_leaves_no_gap_in_the_wal_before_its_snapshot() -> Result<()> {
@@ -58,5 +58,40 @@ fn repeated_restore_leaves_no_gap_in_the_wal_before_its_snapshot() -> Result<()>
     let primary = NodeProcess::start(command, &database.installation)?;
     assert_eq!(primary.endpoint.run_sql("table t")?, "7");
     assert!(!primary.read_log().contains("has no WAL at"), "{}", primary.read_log());
+    Ok(())
+}
+
+#[test]
+fn repeated_restore_keeps_its_position_and_adds_the_metadata_of_a_started_cluster() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cautovacuum=off"])?;
+    primary.endpoint.run_sql("create table t as select 7")?;
+    let time = primary.endpoint.run_sql("select clock_timestamp()")?;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().to_str().context("the path is not UTF-8")?;
+    let arguments = ["restore", "--at", &time, "--dir", path];
+    run_cluster_command(&database, &[&arguments[..], &["--no-wait"]].concat())?;
+    save_record_after(&primary, "insert into t values (8)")?;
+    run_cluster_command(&database, &[&arguments[..], &["--no-wait"]].concat())?;
+
+    // The upload was interrupted before the snapshot, and the nodes have completed the copy since.
+    let mut cluster = LocalCluster::open(BINARY.as_ref(), directory.path())?;
+    let archive_path = directory.path().join("archive");
+    let objects =
+        archive_path.join(format!("objects/postgres/{}", cluster.get_config().cluster_id));
+    for name in ["snapshots", "mirror"] {
+        std::fs::remove_dir_all(objects.join(name))?;
+    }
+    cluster.replace_ports()?;
+    cluster.start_all()?;
+    database.runtime.block_on(cluster.wait_until_ready(TIMEOUT))?;
+    wait_until("the copy is complete", || {
+        Ok(["owners", "import-complete"].iter().all(|name| archive_path.join(name).exists()))
+    })?;
+    assert_error_contains(run_cluster_command(&database, &arguments), "uploaded PostgreSQL's");
+    let mut command = Command::new(BINARY);
+    command.args(["postgres", "start", "--cluster"]).arg(cluster.get_config_path());
+    let primary = NodeProcess::start(command, &database.installation)?;
+    assert_eq!(primary.endpoint.run_sql("table t")?, "7");
     Ok(())
 }
