@@ -39,7 +39,8 @@ refuses a position before those entries. So a log without conditions pays one br
 
 The last 256 truncations are kept exactly. A conditional batch that itself truncates needs every changed page of a file, which no hash
 table can list. A second key for each file would double the cost of every record, and refuse too much, so the leader scans the log in memory
-since the position instead.
+since the position instead. It keeps a summary of each 256 KiB that it has scanned: the highest written block of each file, and the truncations.
+A later check reads only the chunks whose summary shows a change. An exact index of every page in memory was rejected, at an estimated 120 MB.
 
 A refused batch must not reach `IndexGrowth`: it forgets its recent stripes after each invalid batch, and would count every page as new.
 So the check splits the batch by itself, before validation.
@@ -48,7 +49,7 @@ So the check splits the batch by itself, before validation.
 
 Backoff alone cannot prevent starvation: a transaction that takes 20 ms never commits on a page that others change every 2 ms, whatever it
 waits. So a refused batch can ask the leader to reserve its pages for the next attempt, unless an older transaction has reserved one. Younger
-conditional batches that write those pages are refused until the holder commits or its time ends. The oldest transaction therefore always
+conditional batches that write or truncate those pages, or the holder's truncated ranges, are refused until the holder commits or its time ends. The oldest transaction therefore always
 commits. Reservations only cause refusals, so they need no replication. See [transactions](../client/transactions.md).
 
 ## Encoding

@@ -3,7 +3,9 @@
 //! The table of changes exists only while conditions arrive, and is built from the log in memory.
 //! What it does not know refuses the batch (journal/design/log/conditional-commits.md).
 
+mod file_changes;
 mod reservations;
+mod truncation_set;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +18,9 @@ use surgepage_protocol::condition::{
 };
 use surgepage_protocol::planted_bug::PlantedBug;
 
+use self::file_changes::FileChanges;
 use self::reservations::Reservations;
+use self::truncation_set::TruncationSet;
 use super::proposer::Proposer;
 use crate::LocalLog;
 use crate::entry::Batch;
@@ -29,9 +33,6 @@ const RECENT_LOG_BYTES: u64 = 4 << 20;
 
 /// The buckets of this many pages stay in the L2 cache between their prefetch and their use.
 const PREFETCH_PAGES: usize = 1024;
-
-/// The limit on the comparisons of pages with truncations for one batch, about 10 ms.
-const MAX_TRUNCATION_COMPARISONS: usize = 1 << 22;
 
 /// How many records' memory is kept after a large batch.
 const MAX_RETAINED_RECORDS: usize = 1 << 15;
@@ -125,6 +126,7 @@ pub(super) struct ConflictChecker {
     table_origin: Position,
     last_condition_time: Duration,
     reservations: Reservations,
+    file_changes: FileChanges,
     /// Those of the batch that is being decided.
     changes: Changes,
 }
@@ -139,13 +141,16 @@ impl ConflictChecker {
             table_origin,
             last_condition_time,
             reservations,
+            file_changes: FileChanges::default(),
             changes,
         }
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.reservations.remove_expired_reservations(now);
-        self.table.take_if(|_| now >= self.last_condition_time + IDLE_TIMEOUT);
+        if now >= self.last_condition_time + IDLE_TIMEOUT {
+            (self.table, self.file_changes) = Default::default();
+        }
     }
 
     /// Takes a batch that has entered the log. `is_checked` says that it has just passed
@@ -185,19 +190,27 @@ impl ConflictChecker {
         self.changes.read_batch(&*self.format, batch)?;
 
         let unchecked_pages = BTreeSet::from_iter(&condition.unchecked_pages);
+        let truncations = TruncationSet::new(self.changes.truncations.iter().map(|(_, own)| *own));
+        let mut failures = Failures::default();
+        self.check_truncations(log, unchanged_since, &truncations, &unchecked_pages, &mut failures);
         let written_pages = (self.changes.records.iter())
             .map(|record| (record.page_id, record.hash))
             .filter(|(page_id, _)| !unchecked_pages.contains(page_id));
         let read_pages = condition.read_pages.iter().map(|id| (*id, PageHash::new(*id)));
-        let checked_pages = written_pages.clone().chain(read_pages);
-        let mut failures = Failures::default();
+        let checked_pages = written_pages.chain(read_pages);
         self.prefetch_buckets(&condition.read_pages);
         self.check_pages(checked_pages.clone(), unchanged_since, &mut failures);
-        self.check_truncations(log, unchanged_since, &unchecked_pages, &mut failures);
+        let mut is_blocked = false;
         if !self.reservations.is_empty() {
-            written_pages
-                .filter(|(_, hash)| self.reservations.is_blocked(now, *hash, priority))
-                .for_each(|(page_id, _)| failures.add_page(page_id, ConflictCause::Reserved));
+            // An unchecked page also counts as changed for the holder.
+            let written_pages = (self.changes.records.iter().map(|record| record.page_id))
+                .filter(|page_id| self.reservations.is_blocked(now, *page_id, priority));
+            let truncated_pages = (truncations.get_ranges().iter())
+                .filter_map(|own| self.reservations.find_blocked_page(now, own, priority));
+            for page_id in written_pages.chain(truncated_pages) {
+                failures.add_page(page_id, ConflictCause::Reserved);
+                is_blocked = true;
+            }
         }
         if failures.0.is_empty() {
             if !was_refused {
@@ -206,10 +219,10 @@ impl ConflictChecker {
             let cause = ConflictCause::UnknownHistory;
             checked_pages.clone().for_each(|(page_id, _)| failures.add_page(page_id, cause));
         }
-        let has_reservation = !reservation_time.is_zero() && {
-            let pages = checked_pages.map(|(_, hash)| hash).collect();
+        let has_reservation = !reservation_time.is_zero() && !is_blocked && {
+            let pages = checked_pages.map(|(page_id, _)| page_id).collect();
             let duration = reservation_time.min(MAX_RESERVATION_TIME);
-            self.reservations.try_reserve(now, duration, priority, pages)
+            self.reservations.try_reserve(now, duration, priority, pages, truncations)
         };
         let cause = failures.0.values().copied().min().unwrap_or(ConflictCause::UnknownHistory);
         create_conflict(failures.0.into_keys().collect(), cause, has_reservation)
@@ -244,26 +257,21 @@ impl ConflictChecker {
     /// Adds those of `pages` that may have changed after `position` to `failures`.
     fn check_pages(
         &self,
-        pages: impl Iterator<Item = (PageId, PageHash)> + Clone,
+        pages: impl Iterator<Item = (PageId, PageHash)>,
         position: Position,
         failures: &mut Failures,
     ) {
         let table = self.table.as_ref().expect("the table is prepared");
-        let truncations = table.iterate_truncations_after(position);
-        let is_too_slow = truncations.len() > 0
-            && truncations.len() * pages.clone().count() > MAX_TRUNCATION_COMPARISONS;
+        let truncations = TruncationSet::new(table.iterate_truncations_after(position).copied());
         let statuses = pages.map(|(page_id, hash)| (page_id, table.check_records(hash, position)));
         // This test is all that most pages cost.
-        let has_truncations = truncations.len() > 0;
+        let has_truncations = !truncations.get_ranges().is_empty();
         let statuses =
             statuses.filter(|(_, status)| has_truncations || *status != PageStatus::Unchanged);
         for (page_id, status) in statuses {
             let cause = match status {
                 PageStatus::Changed => ConflictCause::Changed,
-                _ if is_too_slow => ConflictCause::UnknownHistory,
-                _ if truncations.clone().any(|later| later.removes_page(page_id)) => {
-                    ConflictCause::Changed
-                }
+                _ if truncations.removes_page(page_id) => ConflictCause::Changed,
                 PageStatus::Unknown => ConflictCause::UnknownHistory,
                 PageStatus::Unchanged => continue,
             };
@@ -271,47 +279,23 @@ impl ConflictChecker {
         }
     }
 
-    /// Adds to `failures` the pages that the batch truncates and that have changed after `position`.
-    /// The table cannot list them, so this reads the log.
+    /// Adds to `failures` pages that `own` removes and that have changed after `position`.
     fn check_truncations(
-        &self,
+        &mut self,
         log: ProposedLog,
         position: Position,
+        own: &TruncationSet,
         unchecked_pages: &BTreeSet<&PageId>,
         failures: &mut Failures,
     ) {
-        let own_truncations = &self.changes.truncations;
-        let Some((_, first)) = own_truncations.first() else { return };
-        let add_unknown_history = |failures: &mut Failures| {
+        let Some(first) = own.get_ranges().first() else { return };
+        self.file_changes.remove_summaries_before(log.get_start());
+        let (format, pages) = (&*self.format, (own, unchecked_pages));
+        if position < log.get_start()
+            || self.file_changes.find_changes(format, log, pages, position, failures).is_err()
+        {
             let page_id = PageId { file: first.first_file, block: first.block_count };
-            failures.add_page(page_id, ConflictCause::UnknownHistory)
-        };
-        if position < log.get_start() {
-            return add_unknown_history(failures);
-        }
-        let (mut changes, mut comparison_count) = (Changes::default(), 0);
-        for batch in log.iterate_batches_after(position) {
-            let result = changes.read_batch(&*self.format, &batch);
-            comparison_count +=
-                own_truncations.len() * (changes.records.len() + changes.truncations.len());
-            if result.is_err() || comparison_count > MAX_TRUNCATION_COMPARISONS {
-                return add_unknown_history(failures);
-            }
-            for (_, own) in own_truncations {
-                let written_pages = changes.records.iter().map(|r| (r.position, r.page_id));
-                // Two truncations that have any page in common have this one.
-                let truncated_pages = changes.truncations.iter().filter_map(|(end, other)| {
-                    let file = own.first_file.max(other.first_file);
-                    let page_id = PageId { file, block: own.block_count.max(other.block_count) };
-                    other.removes_page(page_id).then_some((*end, page_id))
-                });
-                let written_pages = written_pages.filter(|(_, id)| !unchecked_pages.contains(id));
-                for (end, page_id) in written_pages.chain(truncated_pages) {
-                    if end > position && own.removes_page(page_id) {
-                        failures.add_page(page_id, ConflictCause::Changed);
-                    }
-                }
-            }
+            failures.add_page(page_id, ConflictCause::UnknownHistory);
         }
     }
 }
