@@ -186,7 +186,7 @@ impl<'a> PageWindow<'a> {
         );
     }
 
-    fn covers_page(&self, page_id: PageId) -> bool {
+    pub fn covers_page(&self, page_id: PageId) -> bool {
         page_id >= self.first_page
             && self.precedes_end(page_id)
             && self.selected_pages.as_ref().is_none_or(|page_ids| page_ids.contains(&page_id))
@@ -242,6 +242,10 @@ impl<'a> PageWindow<'a> {
         };
         self.present_pages.extract_if(first_page..=last_page, remove_page).for_each(drop);
         self.add_memory(added_bytes);
+    }
+
+    pub fn iterate_present_pages(&self) -> impl Iterator<Item = PageId> {
+        self.present_pages.iter().copied()
     }
 
     pub fn has_present_pages(&self) -> bool {

@@ -105,7 +105,7 @@ impl Archive {
             let range =
                 SegmentRange { start: self.get_oldest_replay_start(shards, &snapshots), end };
             download_log(&self, &options, shards, &mut spill, range).await?;
-            spill.flush()?;
+            spill.finish(&options.scratch_directory)?;
             let buffer_bytes = (options.memory_limit_bytes as u64 / 2).min(MAX_READ_AHEAD_BYTES);
             let blocks = Some(ReadAhead::new(self, &snapshots, buffer_bytes));
             Ok(Reconstruction { blocks, source, options, snapshots, spill, history_start })
@@ -193,7 +193,7 @@ impl LogReconstructor {
 
     /// Returns the reconstruction, once every batch up to its last position has been pushed.
     pub fn finish(mut self) -> Result<Reconstruction, ArchiveError> {
-        self.0.spill.flush().map(|()| self.0)
+        self.0.spill.finish(&self.0.options.scratch_directory).map(|()| self.0)
     }
 }
 
@@ -339,20 +339,21 @@ impl Reconstruction {
         shard: ShardId,
         window: &mut PageWindow,
     ) -> Result<(), ArchiveError> {
-        let (mut truncations, mut applied_count) = (self.spill.read_truncations()?, 0);
+        let mut truncations = self.spill.select_truncations(shard, window)?.peekable();
         for run in self.spill.read_runs(shard)? {
             let mut records = &run?[..];
             while let Some(record) = take_spilled_record(&mut records) {
-                for entry in truncations.by_ref().take(record.truncation_count - applied_count) {
-                    let (position, truncation) = entry?;
+                while let Some(entry) = truncations.next_if(
+                    |entry| !matches!(entry, Ok((index, _)) if *index >= record.truncation_count),
+                ) {
+                    let (_, (position, truncation)) = entry?;
                     window.apply_truncation(position, truncation);
                 }
-                applied_count = record.truncation_count;
                 window.apply_record(record.page_id, record.position, record.payload);
             }
         }
         while window.has_present_pages()
-            && let Some((position, truncation)) = truncations.next().transpose()?
+            && let Some((_, (position, truncation))) = truncations.next().transpose()?
         {
             window.apply_truncation(position, truncation);
         }

@@ -4,13 +4,20 @@
 //! Truncations concern every shard, so they are stored once. A varint before each record counts the
 //! truncations that precede it.
 
+mod truncation_index;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
 use bytes::Bytes;
-use surgepage_format::{PageId, Position, RecordSink, Truncation};
+use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation};
 use surgepage_protocol::records::{
     Change, decode_entry, encode_record_entry, encode_truncation_entry,
 };
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
+use self::truncation_index::{IndexedTruncation, TruncationIndex};
+use crate::page_window::PageWindow;
 use crate::spill_file::{SpillFile, SpillStream};
 use crate::{ArchiveError, ReconstructOptions, SegmentRange};
 
@@ -37,6 +44,7 @@ pub struct RecordSpill {
     shard_count: u32,
     shards_per_group: u32,
     contents: SpillContents,
+    truncation_index: Option<TruncationIndex>,
     /// The entries outside this range are discarded.
     window: SegmentRange,
     buffered_bytes: usize,
@@ -60,6 +68,7 @@ impl RecordSpill {
             shard_count,
             shards_per_group,
             contents: SpillContents { groups, ..SpillContents::default() },
+            truncation_index: None,
             window: SegmentRange { start: Position(0), end: Position(0) },
             buffered_bytes: 0,
             max_buffered_bytes: (options.memory_limit_bytes / 4).min(1 << 30),
@@ -109,6 +118,50 @@ impl RecordSpill {
         let result = self.file.flush_streams(records.chain([truncations]));
         self.buffered_bytes = 0;
         self.check_writes().and(result)
+    }
+
+    /// Flushes the last entries, and indexes the truncations in a file in `scratch_directory`.
+    pub fn finish(&mut self, scratch_directory: &Path) -> Result<(), ArchiveError> {
+        self.flush()?;
+        self.truncation_index = TruncationIndex::build(self, scratch_directory)?;
+        Ok(())
+    }
+
+    /// Returns, in log order, at least the truncations that concern `window` once it has the records
+    /// of `shard`.
+    pub fn select_truncations(
+        &self,
+        shard: ShardId,
+        window: &PageWindow,
+    ) -> Result<Box<dyn Iterator<Item = Result<IndexedTruncation, ArchiveError>> + '_>, ArchiveError>
+    {
+        if let Some(index) = &self.truncation_index
+            && let Some(files) = self.list_files(shard, window, index.get_max_file_count())?
+            && let Some(truncations) = index.find_truncations(&files)?
+        {
+            return Ok(Box::new(truncations.into_iter().map(Ok)));
+        }
+        Ok(Box::new(self.read_truncations()?.enumerate().map(|(index, entry)| Ok((index, entry?)))))
+    }
+
+    /// Returns the files of `window` and of its records in `shard`, unless they exceed `max_count`.
+    fn list_files(
+        &self,
+        shard: ShardId,
+        window: &PageWindow,
+        max_count: usize,
+    ) -> Result<Option<BTreeSet<FileId>>, ArchiveError> {
+        let mut files = BTreeSet::from_iter(window.iterate_present_pages().map(|id| id.file));
+        for run in self.read_runs(shard)? {
+            let mut records = &run?[..];
+            while let Some(SpilledRecord { page_id, .. }) = take_spilled_record(&mut records) {
+                files.extend(window.covers_page(page_id).then_some(page_id.file));
+                if files.len() > max_count {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok((files.len() <= max_count).then_some(files))
     }
 
     /// Returns the flushed records of the selected group of `shard` in log order, a run at a time.
