@@ -171,7 +171,18 @@ static void test_calls_in_destructor(void *value) {
     test_all_calls();
 }
 
+#ifdef __cplusplus
+/* Its destructor runs after those of the thread-locals that the thread first uses after it. */
+struct ThreadLocalCaller {
+    ThreadLocalCaller() { surgepage_close_client(NULL); }
+    ~ThreadLocalCaller() { test_calls_in_destructor(NULL); }
+};
+#endif
+
 static void *test_calls_in_cancelled_thread(void *key) {
+#ifdef __cplusplus
+    thread_local ThreadLocalCaller caller;
+#endif
     pthread_setspecific(*(pthread_key_t *)key, key);
     pthread_cancel(pthread_self());
     test_all_calls();

@@ -25,6 +25,7 @@ thread_local! {
             Builder::new_current_thread().build().expect("a runtime without I/O opens no file")
         });
         RUNTIME.handle().block_on(tokio::task::yield_now());
+        surgepage_transport::initialize_thread_locals();
         Sentinel
     };
 }

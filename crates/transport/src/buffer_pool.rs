@@ -13,7 +13,7 @@ const POOLED_BUFFER_BYTES: usize = 1 << 20;
 
 thread_local! {
     /// An empty handle to each buffer. A buffer is free when no other handle refers to it.
-    static POOL: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
+    pub(crate) static POOL: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Gives the calling thread up to `byte_count` of resident receive buffers, until it ends.

@@ -49,3 +49,13 @@ pub use preamble::Endpoint;
 pub use reader::FrameReader;
 pub use segment_counts::UploadState;
 pub use sender::FrameSender;
+
+/// Registers the destructors of this crate's thread-locals for the calling thread. They then outlive
+/// every thread-local that the thread first uses later.
+pub fn initialize_thread_locals() {
+    buffer_pool::POOL.with(|_| ());
+    receive_buffer::SPARE_BUFFERS.with(|_| ());
+    sender::ENCODING_BUFFER.with(|_| ());
+    tls_input::CIPHERTEXT.with(|_| ());
+    write_half::CIPHERTEXT.with(|_| ());
+}

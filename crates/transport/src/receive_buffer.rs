@@ -26,7 +26,7 @@ const MAX_SPARE_BUFFERS: usize = 2;
 
 thread_local! {
     /// Buffers without contents, indexed by `stays_small`.
-    static SPARE_BUFFERS: RefCell<[Vec<BytesMut>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
+    pub(crate) static SPARE_BUFFERS: RefCell<[Vec<BytesMut>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
 }
 
 pub(crate) struct ReceiveBuffer {

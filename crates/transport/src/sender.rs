@@ -19,7 +19,7 @@ const MAX_RETAINED_BYTES: usize = 1 << 20;
 thread_local! {
     /// The buffer of [`FrameSender::encode_and_send_now`]. All connections of a thread share it, so
     /// it stays in the CPU cache.
-    static ENCODING_BUFFER: Cell<BytesMut> = Cell::default();
+    pub(crate) static ENCODING_BUFFER: Cell<BytesMut> = Cell::default();
 }
 
 /// Queues frames on a connection. The connection closes when the last clone is dropped.

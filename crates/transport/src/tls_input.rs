@@ -14,7 +14,7 @@ const MAX_CIPHERTEXT_BYTES: usize = 256 << 10;
 
 thread_local! {
     /// All connections of a thread receive into this buffer, so it stays in the CPU cache.
-    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_CIPHERTEXT_BYTES]);
+    pub(crate) static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_CIPHERTEXT_BYTES]);
 }
 
 pub(crate) struct TlsInput {

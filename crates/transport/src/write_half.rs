@@ -20,7 +20,7 @@ const MAX_SLICES: usize = 64;
 
 thread_local! {
     /// All connections of a thread encrypt into this buffer, so it stays in the CPU cache.
-    static CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    pub(crate) static CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 pub(crate) struct WriteHalf {
