@@ -8,7 +8,7 @@ use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use pyo3::types::{PyString, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
-use surgepage_client::{AppendCondition, AppendOutcome, ClientError, Position};
+use surgepage_client::{AdmittedBy, AppendCondition, AppendOutcome, ClientError, Position};
 
 use crate::batch::{Batch, convert_buffer, convert_page_ids};
 use crate::error::{convert_error, create_error};
@@ -36,7 +36,7 @@ impl Writer {
         unchanged_since: Option<u64>,
         page_lists: [Option<&Bound<'_, PyAny>>; 2],
     ) -> PyResult<impl Call<surgepage_client::PendingAppend> + use<>> {
-        let writer = self.state.get()?.0.clone();
+        let (writer, executor) = self.state.get()?.clone();
         let bytes = match batch.cast::<Batch>() {
             Ok(batch) => batch.try_borrow()?.get_records(writer.get_client())?.to_vec(),
             Err(_) => convert_buffer(batch)?.as_bytes().to_vec(),
@@ -53,9 +53,11 @@ impl Writer {
             read_pages,
             unchecked_pages,
         });
-        Ok(
-            async move { writer.enqueue_batch(bytes, expected_start.map(Position), condition).await },
-        )
+        let admitted_by =
+            if executor.is_asyncio { AdmittedBy::AnyTask } else { AdmittedBy::BlockedThread };
+        Ok(async move {
+            writer.enqueue_batch(bytes, expected_start.map(Position), condition, admitted_by).await
+        })
     }
 }
 

@@ -51,7 +51,7 @@ fn submit_batch(
     let Writer { writer, runtime } = require_argument("writer", writer)?;
     let records = require_argument("batch", batch)?.get_records(writer.get_client())?.to_vec();
     let condition = condition.map(Condition::convert).transpose()?;
-    let pending = runtime.block_on(writer.enqueue_batch(records, expected_start, condition))?;
+    let pending = runtime.block_on(writer.submit_if(records, expected_start, condition))?;
     Ok(PendingAppend { pending, outcome: None, runtime: runtime.clone() })
 }
 

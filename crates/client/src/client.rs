@@ -345,12 +345,25 @@ impl Client {
             Some(routes) => Ok(routes),
             None => {
                 let client = self.with_timeout(timeout).with_remaining_timeout(start_time);
-                let load_routes = || retry_until_timeout(client.timeout, || router.load_routes());
+                let attempt = || {
+                    let router = router.clone();
+                    run_in_task(async move { router.load_routes().await })
+                };
+                let load_routes = || retry_until_timeout(client.timeout, attempt);
                 let result = Box::pin(client.call_with_discovery(load_routes)).await;
                 result.map_err(|error| error.with_timeout(timeout))
             }
         }
     }
+}
+
+/// Runs `step`, which takes a lock that calls share, in a task that ends with the caller. A caller
+/// that is suspended, as by a signal handler, then delays no other call.
+pub(crate) async fn run_in_task<T: Send + 'static>(
+    step: impl Future<Output = Result<T, ClientError>> + Send + 'static,
+) -> Result<T, ClientError> {
+    let mut task = JoinSet::from_iter([step]);
+    task.join_next().await.expect("the set has a task").map_err(ServiceError::unavailable)?
 }
 
 /// Repeats `attempt` after each retryable error. At the timeout it returns the last error.

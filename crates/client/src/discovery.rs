@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::client::{SharedState, retry_until_timeout};
+use crate::client::{SharedState, retry_until_timeout, run_in_task};
 use crate::knowledge::{READER_POLL_INTERVAL, find_majority_epoch};
 use crate::reporting::send_reports;
 use crate::{Client, ClientError};
@@ -55,7 +55,27 @@ async fn run_polls(state: Weak<SharedState>) {
     }
 }
 
+fn create_unconfirmed_error() -> ClientError {
+    ServiceError::unavailable("no majority of the log replicas confirms the log's epoch").into()
+}
+
 impl SharedState {
+    /// Polls once, unless another poll confirms the epoch for a read that began at `start_time`.
+    async fn poll_for_epoch(self: Arc<Self>, start_time: Instant) -> Result<(), ClientError> {
+        let epoch = &self.log_service.knowledge.epoch;
+        let _poll_guard = self.poller.poll_lock.lock().await;
+        if !epoch.is_valid_at(start_time) {
+            self.poll_and_search().await;
+        }
+        epoch.check_pin()?;
+        if !epoch.is_valid_at(start_time) {
+            // Under the lock, this delay paces the polls of all waiting reads.
+            sleep(crate::log_service::RETRY_DELAY).await;
+            return Err(create_unconfirmed_error());
+        }
+        Ok(())
+    }
+
     async fn poll_and_search(self: &Arc<Self>) {
         if let Some(reused_addresses) = self.poll_replicas().await
             && let Ok(search_guard) = self.poller.search_lock.clone().try_lock_owned()
@@ -231,26 +251,15 @@ impl Client {
         let knowledge = &self.shared.log_service.knowledge;
         knowledge.has_reader.store(true, Relaxed);
         self.start_polling();
-        let unconfirmed =
-            ServiceError::unavailable("no majority of the log replicas confirms the log's epoch");
         let attempt = || async {
-            if !knowledge.epoch.is_valid_at(start_time) {
-                let _poll_guard = self.shared.poller.poll_lock.lock().await;
-                if !knowledge.epoch.is_valid_at(start_time) {
-                    self.shared.poll_and_search().await;
-                }
-                knowledge.epoch.check_pin()?;
-                if !knowledge.epoch.is_valid_at(start_time) {
-                    // Under the lock, this delay paces the polls of all waiting reads.
-                    sleep(crate::log_service::RETRY_DELAY).await;
-                    return Err(unconfirmed.clone().into());
-                }
+            match knowledge.epoch.is_valid_at(start_time) {
+                true => Ok(()),
+                false => run_in_task(self.shared.clone().poll_for_epoch(start_time)).await,
             }
-            Ok(())
         };
         match retry_until_timeout(call_timeout.saturating_sub(start_time.elapsed()), attempt).await
         {
-            Err(ClientError::Timeout { .. }) => Err(unconfirmed.into()),
+            Err(ClientError::Timeout { .. }) => Err(create_unconfirmed_error()),
             result => result,
         }
     }

@@ -55,4 +55,4 @@ pub use surgepage_protocol::page_changes::PageChanges;
 pub use surgepage_protocol::{LeaseId, ServiceError};
 pub use surgepage_transport::{Endpoint, request_reserved_connections};
 pub use transaction::{Committed, Transaction, TransactionRun};
-pub use writer::{AppendCondition, AppendOutcome, PendingAppend, Writer};
+pub use writer::{AdmittedBy, AppendCondition, AppendOutcome, PendingAppend, Writer};

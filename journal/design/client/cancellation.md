@@ -11,10 +11,14 @@ Three properties cannot all hold for a call that waits for the window: it keeps 
 
 | Call | Gives up | Why |
 |---|---|---|
-| `append`, transactions, and every call of Python and C | A cancelled call may have sent its batch | Their callers already had to assume that. A signal handler can append while the interrupted call is suspended. |
-| Rust's `submit` | A suspended call delays later ones | Programs use it in `select!`, and repeat the batch after a cancellation. |
+| Rust's `append`, transactions, and asyncio | A cancelled call may have sent its batch | Their callers already had to assume that. |
+| Blocking Python | Later calls overtake a suspended one | Only another thread or a signal handler can make them, and those have no order with it. |
+| Rust's `submit`, and C | A suspended call delays later ones | Rust programs use it in `select!`, and repeat the batch after a cancellation. C suspends no call. |
 
-A fair mutex around the semaphore was rejected: a handler's `append` would wait for the call that it has interrupted.
+A fair mutex around the semaphore was rejected: a handler's `append` would wait for the call that it has interrupted. Blocking Python first had asyncio's row.
+A batch then entered the window while a handler ran, so that handler's `close` no longer fenced it, and an existing test failed now and then.
+
+The first reads of a client share a fetch of the shard map and a poll for the epoch. Those take their locks in a task, which a suspended caller does not stop.
 
 ## Delivery
 

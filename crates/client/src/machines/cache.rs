@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use slab::Slab;
-use surgepage_format::{FileId, PageId, Position};
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::change_table::PageHash;
 use surgepage_protocol::page_changes::PageChanges;
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -70,8 +70,8 @@ pub struct PageCache {
     /// Those that no record has closed. Only they need the feed, and the most written pages are not
     /// among them.
     open_index: Index,
-    /// How many entries each file has, so that most truncations visit none.
-    file_entry_counts: BTreeMap<FileId, usize>,
+    /// Those that no truncation has closed, in the order in which a truncation finds them.
+    untruncated_keys: BTreeMap<PageId, usize>,
     /// The key that the next eviction tests first.
     clock_key: usize,
     used_bytes: usize,
@@ -89,7 +89,7 @@ impl PageCache {
             entries: Slab::new(),
             index: Index::new(),
             open_index: Index::new(),
-            file_entry_counts: BTreeMap::new(),
+            untruncated_keys: BTreeMap::new(),
             clock_key: 0,
             used_bytes: 0,
             capacity_bytes: byte_count - change_bytes,
@@ -153,8 +153,8 @@ impl PageCache {
             self.advance_clock();
         }
         self.used_bytes += entry.get_byte_count();
-        *self.file_entry_counts.entry(page_id.file).or_default() += 1;
         let key = self.entries.insert(entry);
+        self.untruncated_keys.insert(page_id, key);
         self.index.insert_unique(hash.0, (hash, key), |(hash, _)| hash.0);
         if is_open {
             self.open_index.insert_unique(hash.0, (hash, key), |(hash, _)| hash.0);
@@ -178,11 +178,7 @@ impl PageCache {
         if let Ok(slot) = self.open_index.find_entry(hash, is_match) {
             slot.remove();
         }
-        let count = self.file_entry_counts.get_mut(&entry.page_id.file).expect("it has an entry");
-        *count -= 1;
-        if *count == 0 {
-            self.file_entry_counts.remove(&entry.page_id.file);
-        }
+        self.untruncated_keys.remove(&entry.page_id);
     }
 
     /// Takes the next range of the feed.
@@ -203,12 +199,16 @@ impl PageCache {
         }
         for &(truncation, position) in &changes.truncations {
             self.recent_changes.add_truncation(position, truncation);
-            let mut files = self.file_entry_counts.range(truncation.first_file..);
-            if files.next().is_some_and(|(file, _)| *file <= truncation.last_file) {
-                let entries = self.entries.iter_mut().map(|(_, entry)| entry);
-                (entries.filter(|entry| truncation.removes_page(entry.page_id)))
-                    .for_each(|entry| entry.apply_change(position));
-            }
+            let first_page = PageId { file: truncation.first_file, block: truncation.block_count };
+            let last_page = PageId { file: truncation.last_file, block: u32::MAX };
+            let close_entry = |page_id: &PageId, key: &mut usize| {
+                let entry = &mut self.entries[*key];
+                truncation.removes_page(*page_id) && {
+                    entry.apply_change(position);
+                    position > entry.read_position
+                }
+            };
+            self.untruncated_keys.extract_if(first_page..=last_page, close_entry).for_each(drop);
         }
         self.feed_end = changes.end;
     }
@@ -286,6 +286,34 @@ mod tests {
         let (hit_counts, stale_counts): (Vec<_>, Vec<_>) = (0..30).map(run_model).unzip();
         assert_eq!(stale_counts, [0; 30]);
         assert!(hit_counts.iter().sum::<usize>() > 10_000, "{hit_counts:?}");
+    }
+
+    /// A scan of all entries for each truncation would take hours.
+    #[test]
+    fn truncation_visits_only_the_entries_that_it_closes() {
+        const COUNT: u32 = 500_000;
+        for get_page_id in
+            [|index: u32| PageId::new(index.into(), 0), |index| PageId::new(1, index)]
+        {
+            let mut cache = PageCache::new(1 << 30, Position(0));
+            let mut changes = PageChanges { end: Position(COUNT.into()), ..PageChanges::default() };
+            for (index, page_id) in (0..COUNT).map(|index| (index, get_page_id(index))) {
+                cache.insert_page(
+                    page_id,
+                    Position(0),
+                    PageVersion { page: None, last_change: Position(0) },
+                );
+                let truncation = Truncation {
+                    first_file: page_id.file,
+                    last_file: page_id.file,
+                    block_count: 0,
+                };
+                changes.truncations.push((truncation, Position(u64::from(index) + 1)));
+            }
+            cache.apply_changes(&changes);
+            assert_eq!(cache.find_page(get_page_id(COUNT - 1), changes.end), Lookup::Miss);
+            assert!(cache.untruncated_keys.is_empty());
+        }
     }
 
     #[cfg(debug_assertions)]

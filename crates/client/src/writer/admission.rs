@@ -15,12 +15,15 @@ use super::outcome::OutcomeSender;
 use crate::machines::Submission;
 
 /// Which task moves a waiting batch into the window.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum AdmittedBy {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdmittedBy {
     /// The batch's own call, in the poll in which it returns. A cancelled call has queued nothing.
     Caller,
     /// The task that frees the slots. A suspended call delays no later batch.
     AnyTask,
+    /// Like `Caller`, but later batches overtake a suspended call once it has its slots. It suits a
+    /// call that blocks its thread, and so has no order with the calls that begin meanwhile.
+    BlockedThread,
 }
 
 pub(super) struct AdmissionQueue(Mutex<QueueState>);
@@ -31,6 +34,8 @@ struct QueueState {
     free_slot_count: usize,
     next_index: u64,
     waiting_batches: BTreeMap<u64, WaitingBatch>,
+    /// The batches of [`AdmittedBy::BlockedThread`] that have their slots.
+    granted_batches: BTreeMap<u64, Submission<OutcomeSender>>,
 }
 
 struct WaitingBatch {
@@ -40,6 +45,13 @@ struct WaitingBatch {
 }
 
 impl QueueState {
+    /// Removes the batch at `index`, unless the session has it. Returns whether it has done so.
+    fn withdraw_batch(&mut self, index: u64) -> bool {
+        let granted = self.granted_batches.remove(&index);
+        self.free_slot_count += granted.as_ref().map_or(0, |granted| granted.sink.slot_count);
+        granted.is_some() || self.waiting_batches.remove(&index).is_some()
+    }
+
     /// Admits the oldest batches that fit. `polled_index` is that of the call that is being polled.
     fn admit_batches(&mut self, polled_index: Option<u64>) {
         while let Some(session) = &self.session
@@ -52,10 +64,14 @@ impl QueueState {
                     return;
                 }
             }
-            let submission = oldest.remove().submission;
+            let (index, WaitingBatch { submission, admitted_by, .. }) = oldest.remove_entry();
             self.free_slot_count -= submission.sink.slot_count;
-            // If the session is gone, the dropped sink reports that.
-            let _ = session.send(submission);
+            if admitted_by == AdmittedBy::BlockedThread && Some(index) != polled_index {
+                self.granted_batches.insert(index, submission);
+            } else {
+                // If the session is gone, the dropped sink reports that.
+                let _ = session.send(submission);
+            }
         }
     }
 }
@@ -67,6 +83,7 @@ impl AdmissionQueue {
             free_slot_count: MAX_APPENDS_IN_FLIGHT,
             next_index: 0,
             waiting_batches: BTreeMap::new(),
+            granted_batches: BTreeMap::new(),
         }))
     }
 
@@ -112,26 +129,27 @@ impl Future for QueuedBatch<'_> {
     type Output = Result<(), ServiceError>;
 
     fn poll(self: std::pin::Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let mut state = self.queue.lock_state();
+        let state = &mut *self.queue.lock_state();
         state.admit_batches(Some(self.index));
-        let is_closed = state.session.is_none();
-        match state.waiting_batches.get_mut(&self.index) {
-            None => Poll::Ready(Ok(())),
-            Some(_) if is_closed => {
-                Poll::Ready(Err(ServiceError::Fenced { reason: "it is closed".to_owned() }))
-            }
-            Some(batch) => {
+        if let Some(session) = &state.session {
+            if let Some(batch) = state.waiting_batches.get_mut(&self.index) {
                 batch.waker.clone_from(context.waker());
-                Poll::Pending
+                return Poll::Pending;
             }
+            if let Some(submission) = state.granted_batches.remove(&self.index) {
+                let _ = session.send(submission);
+            }
+        } else if state.withdraw_batch(self.index) {
+            return Poll::Ready(Err(ServiceError::Fenced { reason: "it is closed".to_owned() }));
         }
+        Poll::Ready(Ok(()))
     }
 }
 
 impl Drop for QueuedBatch<'_> {
     fn drop(&mut self) {
         let mut state = self.queue.lock_state();
-        if state.waiting_batches.remove(&self.index).is_some() {
+        if state.withdraw_batch(self.index) {
             state.admit_batches(None);
         }
     }

@@ -20,7 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use self::admission::AdmissionQueue;
-pub(crate) use self::admission::AdmittedBy;
+pub use self::admission::AdmittedBy;
 pub use self::outcome::{AppendOutcome, PendingAppend};
 use self::outcome::{OutcomeSender, UnreportedErrors, create_abandoned_error};
 use self::session::{Session, announce_batch, confirm_and_close_session};
@@ -144,7 +144,7 @@ impl Writer {
     /// Saves `batch` atomically and returns its positions. Cancelling the call withdraws the
     /// batch only if it still waits for room in the window.
     pub async fn append(&self, batch: impl Into<Bytes>) -> Result<Appended, ClientError> {
-        self.enqueue_batch(batch, None, None).await?.await
+        self.enqueue_batch(batch, None, None, AdmittedBy::AnyTask).await?.await
     }
 
     /// Like [`Self::append`], but fails with [`ServiceError::Conflict`] unless `condition` holds.
@@ -154,7 +154,7 @@ impl Writer {
         batch: impl Into<Bytes>,
         condition: AppendCondition,
     ) -> Result<Appended, ClientError> {
-        self.enqueue_batch(batch, None, Some(condition)).await?.await
+        self.enqueue_batch(batch, None, Some(condition), AdmittedBy::AnyTask).await?.await
     }
 
     /// Waits for room in the window, queues `batch`, and returns the future of its outcome. If the
@@ -178,28 +178,23 @@ impl Writer {
         expected_start: Option<Position>,
         condition: Option<AppendCondition>,
     ) -> Result<PendingAppend, ClientError> {
-        let condition = condition.map(|condition| self.convert_condition(condition));
-        self.submit_batch(batch.into(), expected_start, condition, AdmittedBy::Caller).await
+        self.enqueue_batch(batch, expected_start, condition, AdmittedBy::Caller).await
     }
 
-    /// Like [`Self::submit_if`], but `batch` enters the window also while the call is not polled.
-    /// So a suspended call delays no later batch, and a cancelled one may have queued its batch.
+    /// Like [`Self::submit_if`], with a choice of what a suspended or cancelled call does.
     pub async fn enqueue_batch(
         &self,
         batch: impl Into<Bytes>,
         expected_start: Option<Position>,
         condition: Option<AppendCondition>,
+        admitted_by: AdmittedBy,
     ) -> Result<PendingAppend, ClientError> {
-        let condition = condition.map(|condition| self.convert_condition(condition));
-        self.submit_batch(batch.into(), expected_start, condition, AdmittedBy::AnyTask).await
-    }
-
-    fn convert_condition(&self, condition: AppendCondition) -> Condition {
-        Condition {
+        let condition = condition.map(|condition| Condition {
             read_pages: condition.read_pages,
             unchecked_pages: condition.unchecked_pages,
             ..Condition::new(self.opened.epoch, condition.unchanged_since)
-        }
+        });
+        self.submit_batch(batch.into(), expected_start, condition, admitted_by).await
     }
 
     pub(crate) async fn submit_batch(

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use surgepage_client::{
-    ClientError, Endpoint, PAGE_SIZE, PageId, Position, ReadOptions, ServiceError,
+    Client, ClientError, Endpoint, PAGE_SIZE, PageId, Position, ReadOptions, ServiceError,
 };
+use surgepage_config::ArchiveConfig;
 use surgepage_protocol::control::page_server::GetFileSize;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
@@ -369,4 +370,33 @@ async fn standing_queue_refuses_new_reads_and_keeps_the_admitted_ones() {
     requests.into_iter().for_each(send_page);
     assert!(cluster.run_with(reads.join_all(), send_page).await.iter().all(Result::is_ok));
     assert_eq!(cluster.run_with(find_answering_server(&client), send_page).await, Ok(0));
+}
+
+#[tokio::test]
+async fn deadline_of_an_archive_read_keeps_the_earlier_error() {
+    let mut cluster = MockCluster::start().await;
+    let mut config = cluster.client.get_config().clone();
+    let archive = ArchiveConfig { url: "file:///archive".to_owned(), ..Default::default() };
+    (config.no_archive, config.archive) = (false, Some(archive));
+    let client = Client::new(&config).unwrap().with_timeout(Duration::from_secs(10_000));
+    let error = ServiceError::NotYetReceived { requested: POSITION, received: Position(0) };
+    let mut archive_request_count = 0;
+    let mut read = Box::pin(client.get_page(PAGE, POSITION));
+    // Both archive readers refuse the first round, and are silent in the second.
+    while archive_request_count < 3 {
+        let request = tokio::select! {
+            result = &mut read => panic!("the read returns {result:?} before its deadline"),
+            request = cluster.requests.recv() => request.unwrap(),
+        };
+        if let Endpoint::Worker(_) = request.endpoint {
+            let cause = ServiceError::TooOld { requested: POSITION, oldest_readable: POSITION + 1 };
+            request.send_error(WHOLE_REQUEST, cause);
+        } else if request.frame.kind == FrameKind::GetPages {
+            archive_request_count += 1;
+            (archive_request_count < 3).then(|| request.send_error(WHOLE_REQUEST, error.clone()));
+        }
+    }
+    tokio::time::pause();
+    tokio::time::advance(client.get_timeout()).await;
+    assert_eq!(read.await, Err(error.into()));
 }

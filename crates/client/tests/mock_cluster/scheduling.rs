@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all};
 use surgepage_client::{
-    Appended, Client, ClientError, PageId, Position, ServiceError, Transaction, TransactionRun,
+    AdmittedBy, Appended, Client, ClientError, PageId, Position, ServiceError, Transaction,
+    TransactionRun,
 };
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::OpenWriter;
@@ -111,6 +112,33 @@ async fn submissions_keep_their_order_and_a_dropped_one_saves_nothing() {
     }
 }
 
+/// A signal handler can append, close the writer or raise while such a call is suspended.
+#[tokio::test]
+async fn suspended_call_of_a_blocked_thread_sends_nothing_and_delays_nothing() {
+    let (mut cluster, log) = (MockCluster::start().await, Mutex::default());
+    let writer = cluster.client.open_writer().await.unwrap();
+    let submit =
+        |index| writer.enqueue_batch(create_batch(index), None, None, AdmittedBy::BlockedThread);
+    for index in 0..64 {
+        drop(submit(index).now_or_never().unwrap().unwrap());
+    }
+    let [mut resumed, mut dropped, mut fenced] = [64, 65, 66].map(|index| Box::pin(submit(index)));
+    assert!(
+        [&mut resumed, &mut dropped, &mut fenced]
+            .iter_mut()
+            .all(|call| call.now_or_never().is_none())
+    );
+    let scenario = async {
+        submit(67).await.unwrap().await.unwrap();
+        drop((resumed.await.unwrap(), dropped));
+        writer.close_by_reference().await.unwrap();
+        fenced.await.err()
+    };
+    let error = cluster.run_with(scenario, |request| save_append(&log, request)).await;
+    assert!(matches!(error, Some(ClientError::Service(ServiceError::Fenced { .. }))), "{error:?}");
+    assert_eq!(log.lock().unwrap()[64..], [67, 64]);
+}
+
 #[tokio::test]
 async fn transactions_commit_once_and_wait_for_no_suspended_call() {
     for seed in 0..10 {
@@ -204,4 +232,20 @@ async fn wait_for_the_saved_position_counts_against_the_timeout_of_a_read() {
     advance(LONG_TIMEOUT * 4 / 10).await;
     assert!(read.await.unwrap_err().is_retryable());
     assert!(start_time.elapsed() < LONG_TIMEOUT * 3 / 2, "{:?}", start_time.elapsed());
+}
+
+/// A client's first reads share the fetch of the shard map and the poll for the epoch.
+#[tokio::test]
+async fn read_waits_for_no_suspended_read() {
+    for poll_count in 1..12 {
+        let mut cluster = MockCluster::start().await;
+        let (client, page_id) = (cluster.client.clone(), PageId::new(1, 0));
+        let mut suspended_read = Box::pin(client.get_page(page_id, Position(100)));
+        for _ in 0..poll_count {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            assert!((&mut suspended_read).now_or_never().is_none());
+        }
+        let read = client.get_page(page_id, Position(100));
+        assert_eq!(cluster.run_with(read, |request| request.send_body(0, &[])).await, Ok(None));
+    }
 }
