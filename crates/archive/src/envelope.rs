@@ -88,17 +88,33 @@ impl Envelope {
                 if frame_bytes + 8 < body.len() - body.len() / MIN_SAVING_DIVISOR =>
             {
                 let checksum = compute_pair_checksum(self.id.as_bytes(), body);
-                let envelope = Self { version: COMPRESSED_VERSION, ..self };
-                let mut header = &mut output[start..frame_start];
-                header.put_slice(&envelope.build_header(path, checksum));
-                header.put_u32_le(stored);
-                header.put_u32_le(original);
+                let header = self.build_compressed_header(path, checksum, [stored, original]);
+                output[start..frame_start].copy_from_slice(&header);
             }
             _ => {
                 output.truncate(start);
                 self.append_plain(output, body, path)
             }
         }
+    }
+
+    /// Returns an object of version 3 that ends with `body` itself, which has less than 128 KiB.
+    /// Release 0.3.0 compares `identity` by that end.
+    pub fn build_raw_frame_object(self, body: &[u8], path: &Path) -> Vec<u8> {
+        // RFC 8878: one segment with a `u32` content size, and a last block of the raw type.
+        const FRAME_START: [u8; 5] = [0x28, 0xb5, 0x2f, 0xfd, 0xa0];
+        let length = body.len() as u32;
+        let block_header = (length << 3 | 1).to_le_bytes();
+        let frame = [&FRAME_START[..], &length.to_le_bytes(), &block_header[..3], body].concat();
+        let checksum = compute_pair_checksum(self.id.as_bytes(), body);
+        [self.build_compressed_header(path, checksum, [frame.len() as u32, length]), frame].concat()
+    }
+
+    /// `lengths` are those of the frame and of the original body.
+    fn build_compressed_header(self, path: &Path, checksum: u32, lengths: [u32; 2]) -> Vec<u8> {
+        let mut header = Self { version: COMPRESSED_VERSION, ..self }.build_header(path, checksum);
+        lengths.into_iter().for_each(|length| header.put_u32_le(length));
+        header
     }
 
     /// Returns whether an object that starts with `prefix` and has `object_bytes` is complete, and
@@ -109,10 +125,9 @@ impl Envelope {
         (prefix, object_bytes): (&[u8], u64),
         (checksum, body_bytes): (u32, u64),
     ) -> bool {
-        let mut compressed =
-            Self { version: COMPRESSED_VERSION, ..self }.build_header(path, checksum);
-        compressed.put_u32_le(object_bytes.wrapping_sub(COMPRESSED_HEADER_BYTES as u64) as u32);
-        compressed.put_u32_le(body_bytes as u32);
+        let stored_bytes = object_bytes.wrapping_sub(COMPRESSED_HEADER_BYTES as u64);
+        let lengths = [stored_bytes as u32, body_bytes as u32];
+        let compressed = self.build_compressed_header(path, checksum, lengths);
         prefix == compressed
             || (prefix.starts_with(&self.build_header(path, checksum))
                 && object_bytes == HEADER_BYTES as u64 + body_bytes)
@@ -151,6 +166,13 @@ impl Envelope {
 pub fn parse_envelope_id(header: &[u8]) -> Option<Uuid> {
     let id_bytes = header.get(CHECKSUM_END..HEADER_BYTES).filter(|_| header.starts_with(MAGIC))?;
     Uuid::from_slice(id_bytes).ok()
+}
+
+/// Returns whether `object` has format version 3.
+pub fn is_compressed(object: &[u8]) -> bool {
+    object
+        .strip_prefix(MAGIC)
+        .is_some_and(|rest| rest.starts_with(&COMPRESSED_VERSION.to_le_bytes()))
 }
 
 fn decompress_body(mut body: &[u8]) -> Option<Bytes> {

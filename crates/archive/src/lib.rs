@@ -37,6 +37,7 @@ mod direct_write;
 mod envelope;
 mod error;
 mod export;
+mod identity_version;
 mod import;
 mod inventory;
 mod lineage_filter;

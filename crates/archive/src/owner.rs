@@ -26,16 +26,26 @@ impl Archive {
         self.identity.import_source.is_some() && self.identity.archive_id.is_some()
     }
 
-    /// Makes the epoch of `lineage` the owner. It fails if the owner is no epoch of `lineage`.
+    /// Makes the epoch of `lineage` the owner, as release 0.2.0 did: later objects name no origin.
     pub async fn claim_ownership(&self, lineage: &Lineage) -> Result<(), ArchiveError> {
-        self.claim_verified_ownership(lineage, Position(0)).await
+        self.record_owner(lineage, Position(0), false).await
     }
 
-    /// Like [`Self::claim_ownership`], for a log that is known to equal the archive up to `verified_end`.
+    /// Makes the epoch of `lineage` the owner, whose log equals the archive up to `verified_end`. It
+    /// fails if the owner is no epoch of `lineage`.
     pub async fn claim_verified_ownership(
         &self,
         lineage: &Lineage,
         verified_end: Position,
+    ) -> Result<(), ArchiveError> {
+        self.record_owner(lineage, verified_end, true).await
+    }
+
+    async fn record_owner(
+        &self,
+        lineage: &Lineage,
+        verified_end: Position,
+        names_origins: bool,
     ) -> Result<(), ArchiveError> {
         let archived_end = self.find_recovered_end(lineage).await?;
         self.change_owner(|owner| {
@@ -45,18 +55,7 @@ impl Archive {
             }
             owner.infer_missing_owner(lineage, verified_end);
             owner.advance(lineage, archived_end);
-            Ok(owner)
-        })
-        .await
-    }
-
-    /// Makes later segments and page manifests name their origin, once no node of release 0.2.0
-    /// needs to read them. The archive must have an owner.
-    pub async fn enable_origin_names(&self) -> Result<(), ArchiveError> {
-        self.change_owner(|owner| {
-            let object = OWNER_DIRECTORY.to_owned();
-            let mut owner = owner.ok_or(ArchiveError::Missing { object })?;
-            owner.names_origins = true;
+            owner.names_origins |= names_origins;
             Ok(owner)
         })
         .await

@@ -102,10 +102,13 @@ impl LogObject for StoredSegment {
     }
 }
 
-/// Returns a time by which `object` was written. S3 rounds a modification time down to seconds.
+/// Returns a time by which `object` was written. S3 rounds a modification time down to seconds, and
+/// Linux to its last clock tick.
 pub(crate) fn get_latest_write_time(object: &ObjectMeta) -> SystemTime {
+    const MAX_CLOCK_TICK: Duration = Duration::from_millis(10);
     let is_rounded = object.last_modified.timestamp_subsec_nanos() == 0;
-    SystemTime::from(object.last_modified) + Duration::from_secs(is_rounded.into())
+    SystemTime::from(object.last_modified)
+        + if is_rounded { Duration::from_secs(1) } else { MAX_CLOCK_TICK }
 }
 
 pub(crate) fn build_directory_path(index: u64) -> Path {

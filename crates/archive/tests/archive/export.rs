@@ -134,7 +134,9 @@ async fn position_at_a_time_is_never_late_with_whole_second_timestamps() -> Resu
     for (path, millis) in fixture.list_files("log").iter().zip([10_000, 20_000, 30_500]) {
         File::open(path)?.set_modified(build_time(millis))?;
     }
-    for (millis, record_count) in [(20_000, 30), (20_900, 30), (21_000, 60), (30_501, 90)] {
+    for (millis, record_count) in
+        [(20_000, 30), (20_900, 30), (21_000, 60), (30_509, 60), (30_511, 90)]
+    {
         let position = fixture.archive.find_position_at(build_time(millis)).await?;
         assert_eq!(position, Some(fixture.get_position(record_count)), "{millis}");
     }

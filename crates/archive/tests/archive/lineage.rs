@@ -20,8 +20,7 @@ const NEW_ORIGIN: Origin = Origin { epoch: Epoch(8), term: Term(1_000_001) };
 async fn change_owner(fixture: &Fixture, terms: &[(Position, Origin)]) -> Result<Lineage> {
     let (archive, mut lineage) = (Archive::open(&fixture.config).await?, Lineage::default());
     terms.iter().for_each(|&(start, origin)| lineage.start_term(start, origin));
-    archive.claim_ownership(&lineage).await?;
-    archive.enable_origin_names().await?;
+    archive.claim_verified_ownership(&lineage, Position(0)).await?;
     Ok(lineage)
 }
 
@@ -126,8 +125,7 @@ async fn claim_keeps_the_segments_of_0_2_0_after_the_loss_of_their_owner() {
     let verified_end = fixture.archive.find_log_end().await.unwrap();
     fixture.archive.claim_verified_ownership(&log, verified_end).await.unwrap();
     assert_eq!(read_values(&fixture.archive, start).await.unwrap(), [1, 2]);
-    // A replica of 0.2.0 may still run.
-    assert!(!fixture.archive.read_lineage().await.unwrap().names_origins);
+    assert!(fixture.archive.read_lineage().await.unwrap().names_origins);
 }
 
 #[tokio::test]

@@ -7,9 +7,9 @@ use surgepage_format::Position;
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{ReadError, ReadStart};
 use surgepage_log::{ArchiveEvent, OTHER_OWNER_CAUSE, Replica};
+use surgepage_protocol::Epoch;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
-use surgepage_protocol::{Epoch, ProtocolVersion};
 use tokio::time::sleep;
 
 use super::health::report_event;
@@ -99,18 +99,16 @@ impl<'a> OwnedArchive<'a> {
         }
         owned.archived = trimmed.max(owned.archive.read_log_start().await?);
         owned.verify_new_segments().await?;
-        if !owned.is_owner {
-            if !handle.inspect_replica(Replica::is_leader) {
-                sleep(FOLLOWER_CLAIM_DELAY).await;
+        if !owned.is_owner && !handle.inspect_replica(Replica::is_leader) {
+            sleep(FOLLOWER_CLAIM_DELAY).await;
+        }
+        // A full archive refuses the write, which must not keep retention from freeing space.
+        // The next check of the ownership repeats it.
+        match owned.claim_ownership(owner_epoch).await {
+            Err(UploadError::Archive(error)) if owner_epoch != ANY_EPOCH => {
+                tracing::warn!(%error, "cannot change the archive's owner")
             }
-            // A full archive refuses the write, which must not keep retention from freeing space.
-            // The next check of the ownership repeats it.
-            match owned.claim_ownership().await {
-                Err(UploadError::Archive(error)) if owner_epoch != ANY_EPOCH => {
-                    tracing::warn!(%error, "cannot change the archive's owner")
-                }
-                result => result?,
-            }
+            result => result?,
         }
         report_source(handle, &owned.archive).await?;
         Ok(owned)
@@ -129,10 +127,14 @@ impl<'a> OwnedArchive<'a> {
         }
     }
 
-    async fn claim_ownership(&mut self) -> Result<(), UploadError> {
-        let lineage = get_lineage(self.handle);
-        self.check_epoch()?;
-        self.archive.claim_verified_ownership(&lineage, self.archived).await?;
+    /// Replaces the owner `owner_epoch` if it is an earlier one, or if an earlier release wrote it.
+    async fn claim_ownership(&mut self, owner_epoch: Epoch) -> Result<(), UploadError> {
+        self.archive.raise_identity_version().await?;
+        if owner_epoch != self.epoch || !self.archive.get_lineage().await?.names_origins {
+            let lineage = get_lineage(self.handle);
+            self.check_epoch()?;
+            self.archive.claim_verified_ownership(&lineage, self.archived).await?;
+        }
         self.is_owner = true;
         Ok(())
     }
@@ -146,18 +148,7 @@ impl<'a> OwnedArchive<'a> {
             tokio::try_join!(check_owner(self.handle, archive), async {
                 Ok(archive.list_next_segments(last_position).await?)
             },)?;
-        if owner_epoch != self.epoch {
-            self.claim_ownership().await?;
-        }
-        self.is_owner = true;
-        let cluster_version = self.handle.inspect_replica(Replica::get_cluster_version);
-        if cluster_version.is_at_least(ProtocolVersion::V0_3)
-            && !self.archive.get_lineage().await?.names_origins
-        {
-            // This records the recoveries before the upgrade, in a form that release 0.2.0 cannot read.
-            self.claim_ownership().await?;
-            self.archive.enable_origin_names().await?;
-        }
+        self.claim_ownership(owner_epoch).await?;
         if last_segments.is_empty() {
             let log_start = self.archive.read_log_start().await?;
             if log_start < self.archived {

@@ -105,11 +105,22 @@ impl MetadataStore {
             None => archive.read_lineage().await?,
         };
         let names = names.iter().map(|name| &name[self.prefix.len() + 1..]);
-        Ok(names.map(|name| name.trim_end_matches(COPY_SUFFIX).to_owned()).partition(|name| {
-            parse_manifest_name::<N>(name).is_none_or(|(fields, origin)| {
-                lineage.includes_object(Position(fields[0]), origin) == Some(true)
-            })
-        }))
+        let (mut included, mut excluded): (Vec<_>, Vec<_>) =
+            names.map(|name| name.trim_end_matches(COPY_SUFFIX).to_owned()).partition(|name| {
+                parse_manifest_name::<N>(name).is_none_or(|(fields, origin)| {
+                    lineage.includes_object(Position(fields[0]), origin) == Some(true)
+                })
+            });
+        let find_unnamed_position = |name: &str| Some(Position(parse_name_fields::<N>(name)?[0]));
+        if excluded.iter().any(|name| find_unnamed_position(name).is_some()) {
+            let ranges = self.list_kept_unnamed_ranges(&lineage).await?;
+            included.extend(excluded.extract_if(.., |name| {
+                let position = find_unnamed_position(name);
+                position
+                    .is_some_and(|position| ranges.iter().any(|range| range.contains(&position)))
+            }));
+        }
+        Ok((included, excluded))
     }
 }
 
@@ -234,13 +245,19 @@ mod tests {
         }
 
         /// Checks the positions of the manifests from which a start or a restore chooses.
-        async fn assert_positions(&self, expected: &[u64]) -> Result<()> {
+        async fn assert_listed_positions(&self, expected: &[u64]) -> Result<()> {
             let expected = Vec::from_iter(expected.iter().copied().map(Position));
             assert_eq!(self.store.list_consistent_positions().await?, expected);
             let entries = self.store.list_history_entries().await?;
             assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.position)), expected);
+            Ok(())
+        }
+
+        /// Also checks that the newest one is chosen, which a store with a log would ask its leader.
+        async fn assert_positions(&self, expected: &[u64]) -> Result<()> {
+            self.assert_listed_positions(expected).await?;
             let snapshot = self.store.load_snapshot(Position::MAX).await?;
-            assert_eq!(Some(&snapshot.redo_start), expected.last());
+            assert_eq!(Some(&snapshot.redo_start.0), expected.last());
             Ok(())
         }
     }
@@ -314,6 +331,33 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn manifests_of_0_2_0_past_the_archived_log_count_where_their_wal_has_survived()
+    -> anyhow::Result<()> {
+        let fixture = Fixture::create().await?;
+        let record_takeover = async |writer, position, epoch, term| {
+            let name = format_name(TAKEOVER_DIRECTORY, &[0, writer, position, epoch, term]);
+            fixture.store.store_copies(&name, Default::default()).await
+        };
+        record_takeover(1, 20, 7, 1).await?;
+        for position in [20, 140, 170] {
+            fixture.store_manifests_of(Some(1), position, None).await?;
+        }
+        fixture.change_owner(&RECOVERED_TERMS).await?;
+        fixture.assert_positions(&[10, 20, 140]).await?;
+
+        // Another primary of that release continues the new epoch.
+        record_takeover(2, 150, 8, 9).await?;
+        for position in [150, 200] {
+            fixture.store_manifests_of(Some(2), position, None).await?;
+        }
+        for (position, expected) in [(149, 140), (199, 150), (200, 200)] {
+            assert_eq!(fixture.find_restored_positions(position).await?, (expected, expected));
+        }
+        fixture.store.delete_unneeded_objects(&mut Default::default(), None, IDENTITY).await?;
+        Ok(fixture.assert_positions(&[10, 20, 140, 150, 200]).await?)
+    }
+
+    #[tokio::test]
     async fn node_skips_a_snapshot_of_replaced_wal_before_the_owner_has_changed()
     -> anyhow::Result<()> {
         let mut fixture = Fixture::create().await?;
@@ -328,6 +372,6 @@ mod tests {
             latest,
             archive_bypass_end: watch::Sender::new(Instant::now()),
         }));
-        Ok(fixture.assert_positions(&[10, 100]).await?)
+        Ok(fixture.assert_listed_positions(&[10, 100]).await?)
     }
 }

@@ -1,10 +1,13 @@
-//! Finds the manifests without an origin whose WAL a forced recovery of release 0.2.0 has lost.
+//! Finds the manifests without an origin whose WAL a forced recovery has lost.
 //!
-//! The archive's owner has no record of such a recovery, so the lineage filter passes them. Recovery
-//! from such a snapshot would lack its checkpoint record, or see lost transactions as committed.
+//! The archive's owner has no record of a recovery by release 0.2.0, and cannot judge what a primary of
+//! that release stored past the archived log. Recovery from a snapshot of lost WAL would
+//! lack its checkpoint record, or see lost transactions as committed.
+
+use std::ops::RangeInclusive;
 
 use surgepage_format::Position;
-use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::lineage::{ArchiveLineage, Lineage, Origin};
 use surgepage_protocol::{Epoch, Term};
 
 use super::user_file_history::HistoryEntry;
@@ -51,6 +54,19 @@ impl TakeoverHistory {
 }
 
 impl MetadataStore {
+    /// Returns where `lineage` has kept the WAL of the primaries of release 0.2.0: from each
+    /// takeover to the end of its epoch. [`TakeoverHistory`] judges the manifests there.
+    pub(super) async fn list_kept_unnamed_ranges(
+        &self,
+        lineage: &ArchiveLineage,
+    ) -> Result<Vec<RangeInclusive<Position>>> {
+        let takeovers = self.list_names(TAKEOVER_DIRECTORY).await?;
+        let ranges = takeovers.into_iter().filter_map(|[_, _, log_end, epoch, _]| {
+            Some(Position(log_end)..=lineage.find_kept_end(Epoch(epoch))?)
+        });
+        Ok(ranges.collect())
+    }
+
     /// `entries` are the result of [`Self::list_history_entries`].
     pub(super) async fn load_takeover_history(
         &self,

@@ -57,6 +57,12 @@ impl ArchiveLineage {
         self.recoveries.last().map(|recovery| &recovery.lineage)
     }
 
+    /// Returns the last position of `epoch` that the last forced recovery has kept, if it kept any.
+    pub fn find_kept_end(&self, epoch: Epoch) -> Option<Position> {
+        let log = self.find_recovered_log().filter(|log| log.includes_epoch(epoch))?;
+        Some(log.find_epoch_end(epoch).unwrap_or(Position::MAX))
+    }
+
     /// Stands in for a missing owner of release 0.2.0, before [`Self::advance`]. An epoch uploads only
     /// as the owner, so that of `verified_end`, up to which the archive equals `log`, has been one.
     pub fn infer_missing_owner(&mut self, log: &Lineage, verified_end: Position) {

@@ -103,6 +103,8 @@ impl UpgradedCluster {
     /// Returns the leader's `cluster_version`.
     async fn get_cluster_version(&self) -> ProtocolVersion {
         let client = self.connect();
+        // A restarted leader knows what is committed only after its first entry.
+        client.get_saved_position().await.unwrap();
         wait_until("the log has a leader", async || {
             client.get_cluster_status().await.find_leader().map(|leader| leader.cluster_version)
         })

@@ -10,7 +10,7 @@ use surgepage_postgres_process::run_command;
 use surgepage_protocol::ProtocolVersion;
 use surgepage_protocol::control::holders::ListWriters;
 
-use super::{PREVIOUS_RELEASE, UpgradedCluster};
+use super::{PREVIOUS_RELEASE, UpgradedCluster, build_release};
 use crate::archive::wait_until_archived;
 use crate::harness::{BINARY, TIMEOUT, wait_until};
 use crate::page_history::PageHistory;
@@ -153,6 +153,18 @@ async fn check_stored_data(release: &str) {
     check_restore(&cluster, &pages, archived, &["--no-wait"]).await;
     cluster.start_current_nodes().await;
     check_upgraded_cluster(&cluster, pages).await;
+
+    // An earlier release would take the end of its own segments for the end of the archive.
+    let result =
+        run_command(&mut cluster.create_command(&cluster.old_binary, &["archive", "range"]));
+    match result {
+        Ok(_) => assert_eq!(release, PREVIOUS_RELEASE),
+        Err(error) => assert!(error.to_string().contains("format version"), "{error}"),
+    }
+    run_command(
+        &mut cluster.create_command(build_release(PREVIOUS_RELEASE), &["archive", "range"]),
+    )
+    .unwrap();
 }
 
 #[tokio::test]

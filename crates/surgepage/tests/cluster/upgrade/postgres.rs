@@ -6,16 +6,24 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::JoinHandle;
 
+use bytes::BytesMut;
 use nix::sys::signal::Signal;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{
     BIN_DIRECTORY_VARIABLE, Endpoint, Installation, TemporaryServer, run_command,
 };
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::holders::ListLeases;
+use surgepage_protocol::frame::{Frame, FrameKind};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::{PREVIOUS_RELEASE, UpgradedCluster};
 use crate::archive::wait_until_archived;
 use crate::harness::{BINARY, wait_until};
+use crate::invalid_input::build_frame;
+
+const ARCHIVE_REFUSAL: &str = "identity is unreadable: its format version is 3";
 
 /// Shrinks the ledger of pgbench to the accounts of [`TRANSFER_SCRIPT`].
 const LEDGER_SCRIPT: &str = "delete from pgbench_accounts where aid > 5000; vacuum full";
@@ -228,6 +236,25 @@ async fn primary_and_read_node_stay_online_during_an_upgrade() {
     check_database(&primary.endpoint, transfer_count, "7MB");
 }
 
+/// Returns the first log replica's refusal.
+async fn request_exclusive_session_at_version_1(cluster: &UpgradedCluster) -> ServiceError {
+    let config = cluster.current.get_config();
+    let mut socket = TcpStream::connect(&config.log_replicas[0].address).await.unwrap();
+    let preamble = [&b"SURGEPAG\x01\0\x01\0\x01\0\0\0\0\0\0\0"[..], config.cluster_id.as_bytes()];
+    let call = br#"{"method": "open_writer", "params": {"is_exclusive": true}}"#;
+    let request = [preamble.concat(), build_frame(FrameKind::Control, call)].concat();
+    socket.write_all(&request).await.unwrap();
+    let (mut input, mut frames) = (BytesMut::new(), Vec::new());
+    // The first frame is the handshake's reply.
+    while frames.len() < 2 {
+        match Frame::decode(&mut input, 1 << 20).unwrap() {
+            Some(frame) => frames.push(frame),
+            None => assert_ne!(socket.read_buf(&mut input).await.unwrap(), 0),
+        }
+    }
+    frames[1].parse_json().unwrap()
+}
+
 #[tokio::test]
 async fn primary_of_0_2_0_cannot_replace_an_upgraded_one() {
     let Some(database) = UpgradedDatabase::create("0.2.0") else { return };
@@ -246,8 +273,11 @@ async fn primary_of_0_2_0_cannot_replace_an_upgraded_one() {
     let command = database.create_start_command(&cluster.old_binary, &[]);
     match NodeProcess::start(command, &database.installation) {
         Ok(node) => panic!("it started with {:?}", node.endpoint.run_sql(query)),
-        Err(error) => assert!(error.to_string().contains("protocol version 1"), "{error}"),
+        Err(error) => assert!(error.to_string().contains(ARCHIVE_REFUSAL), "{error}"),
     }
+    // A node that has already opened the archive is refused by the log, as this writer is.
+    let error = request_exclusive_session_at_version_1(cluster).await.to_string();
+    assert!(error.contains("the log's metadata needs version 3"), "{error}");
     assert_eq!(database.start_node(BINARY, &[]).endpoint.run_sql(query).unwrap(), "1|7MB");
 }
 
@@ -266,12 +296,12 @@ async fn read_node_of_0_2_0_gets_no_wal_without_images() {
     let Some(database) = UpgradedDatabase::create("0.2.0") else { return };
     let (cluster, old_binary) = (&database.cluster, &database.cluster.old_binary);
     stop_node(&mut database.start_node(old_binary, &[]));
+    let mut read_node = database.start_node(old_binary, &["--read-node"]);
+    // The node misses the upgrade and loses its lease, as in a long pause.
+    read_node.send_signal(Signal::SIGSTOP);
     cluster.old.stop_all().await.unwrap();
     cluster.start_current_nodes().await;
     cluster.wait_for_current_version().await;
-    let mut read_node = database.start_node(old_binary, &["--read-node"]);
-    // The node loses its lease, as in a long pause.
-    read_node.send_signal(Signal::SIGSTOP);
     let primary = database.start_node(BINARY, &[]);
     let client = cluster.connect();
     wait_until("images are off", async || {
@@ -293,7 +323,7 @@ async fn read_node_of_0_2_0_gets_no_wal_without_images() {
     assert!(!read_node.wait_for_exit().unwrap().success());
 
     let result = read_node.restart(database.create_start_command(old_binary, &["--read-node"]));
-    assert!(result.is_err_and(|error| error.to_string().contains(REFUSAL)));
+    assert!(result.is_err_and(|error| error.to_string().contains(ARCHIVE_REFUSAL)));
     read_node.restart(database.create_start_command(BINARY, &["--read-node"])).unwrap();
     read_node.endpoint.wait_for_replay(&primary.endpoint).unwrap();
 }
