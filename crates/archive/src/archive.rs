@@ -180,7 +180,8 @@ impl Archive {
         let path = IDENTITY_PATH.into();
         self.finish_branch_deletion().await?;
         if !self.backend.has_archive_directory().await? {
-            return self.write_json(&path, &identity, PutMode::Create).await;
+            let body = serde_json::to_vec(&identity).expect("an identity serializes to JSON");
+            return self.write_identity(&body, PutMode::Create).await;
         }
         self.read_body(&path).await.map(drop)
     }

@@ -13,7 +13,7 @@ impl Archive {
     /// Stores the same `identity` in format version 3, unless it has that version.
     pub async fn raise_identity_version(&self) -> Result<(), ArchiveError> {
         // `branch delete` may remove such an archive, and a late write must not restore it.
-        if self.source.is_some() || self.identity.creation_time.is_some() {
+        if self.source.is_some() {
             return Ok(());
         }
         let path = IDENTITY_PATH.into();

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use crate::error::{ComputeError, Result, refuse};
 use crate::log_reader::{LogReader, find_last_record_end};
 use crate::snapshot::{Contents, LocalObjects, MetadataStore, Snapshot, is_damage};
-use crate::xlog_record::WalSummary;
+use crate::xlog_record::{WalSummary, has_checkpoint};
 
 /// The largest object into which a restore joins batches of WAL.
 const MAX_JOINED_BYTES: usize = 16 << 20;
@@ -64,9 +64,18 @@ impl RestoredDatabase {
         // A forced recovery can lie between the snapshot and `position`.
         source.timeline.get_or_init(|| snapshot.identity.timeline);
         let mut log = LogReader::new(None, &source, snapshot.redo_start).with_read_ahead(position);
-        let mut summary = WalSummary::default();
+        let redo_start = source.read_control_file(&snapshot.files).await?.get_redo_start();
+        let (mut summary, mut is_snapshot_of_log) = (WalSummary::default(), follows_stock_snapshot);
         while let Some((start, wal)) = log.read_records_until(position, snapshot.identity).await? {
             summary.add_batch(start, &wal);
+            is_snapshot_of_log = is_snapshot_of_log || has_checkpoint(start, &wal, redo_start);
+        }
+        if !is_snapshot_of_log {
+            // The archive has no record of a forced recovery by release 0.2.0 until the upgrade.
+            refuse!(
+                "the metadata snapshot for position {position} is of WAL that a forced recovery has \
+                 lost; use a position before {redo_start}, or first start the source's log replicas"
+            );
         }
         let end = log.get_record_end();
         if end != position {

@@ -159,6 +159,17 @@ fn visit_records(
     }
 }
 
+/// Returns whether `batch` has the record of a checkpoint whose redo begins at `redo_start`.
+pub fn has_checkpoint(start: Position, batch: &[u8], redo_start: Position) -> bool {
+    let (expected, mut is_found) = ([redo_start.0 as u32, (redo_start.0 >> 32) as u32], false);
+    visit_records(start, batch, |_, record_type, record| {
+        is_found |= [RecordType::SHUTDOWN_CHECKPOINT, RecordType::ONLINE_CHECKPOINT]
+            .contains(&record_type)
+            && list_words(record).starts_with(&expected);
+    });
+    is_found
+}
+
 /// Returns the main data of `record` as 32-bit integers.
 fn list_words(record: &[u8]) -> Vec<u32> {
     let mut blocks = BlockList::new();

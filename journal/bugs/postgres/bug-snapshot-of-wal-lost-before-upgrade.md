@@ -8,4 +8,4 @@
 - **Rejected:** a refusal if the checkpoint record is missing. If the fork lies between a snapshot's checkpoint and its end, the record exists, and its `pg_xact` shows lost transactions as committed.
 - **Test:** `late_snapshot_of_lost_wal_is_skipped_after_the_upgrade` on both releases' processes, and `manifests_of_wal_that_a_recovery_before_the_upgrade_replaced_are_skipped`.
 - **Cost:** one more listing for a start from a snapshot of 0.2.0, and one for each checkpoint of a log that has had a forced recovery.
-- **Remaining case:** the second rule needs the log's lineage. A restore from an archive whose replicas were never upgraded has none, as under 0.2.0.
+- **Remaining case:** the second rule needs the log's lineage. A restore from an archive whose replicas were never upgraded has none, and [is refused](bug-leads-restore-uses-snapshot-of-lost-wal.md).

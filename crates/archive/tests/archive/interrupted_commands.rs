@@ -128,8 +128,7 @@ impl World {
         let child = self.parent.open_descendant(&self.child, START_COUNT, seed).await?;
         let id = child.archive.get_id();
         ensure!(!model.seeds.contains_key(&id), "the nodes have taken their writes");
-        child.archive.claim_ownership(&Lineage::default()).await?;
-        child.archive.enable_origin_names().await?;
+        child.archive.claim_verified_ownership(&Lineage::default(), Position(0)).await?;
         ensure!(child.archive.find_unpinned_source().await?.is_none(), "the log takes no record");
         child.upload_log(START_COUNT..WRITTEN_COUNT, 10).await?;
         build_run(&child, START_COUNT..WRITTEN_COUNT).await?;

@@ -114,7 +114,10 @@ async fn object_of_an_interrupted_write_stops_a_restore_only_in_an_old_archive()
     // The identity of an archive before 0.3.0 lacks `indexes_objects`.
     let path = fixture.directory.path().join("archive/identity");
     let mut object = fs::read(&path)?;
-    let mut identity: serde_json::Value = serde_json::from_slice(&object.split_off(32))?;
+    let json_start = 32 + 8 + 12;
+    let mut identity: serde_json::Value = serde_json::from_slice(&object[json_start..])?;
+    object.truncate(32);
+    object[8..12].copy_from_slice(&2u32.to_le_bytes());
     identity.as_object_mut().unwrap().remove("indexes_objects").unwrap();
     object.extend(identity.to_string().bytes());
     let checksum = compute_checksum(&object[16..]) ^ compute_checksum(b"identity");

@@ -104,7 +104,11 @@ impl<'a> OwnedArchive<'a> {
         }
         // A full archive refuses the write, which must not keep retention from freeing space.
         // The next check of the ownership repeats it.
-        match owned.claim_ownership(owner_epoch).await {
+        let claim_archive = async {
+            owned.claim_ownership(owner_epoch).await?;
+            Ok(owned.archive.raise_identity_version().await?)
+        };
+        match claim_archive.await {
             Err(UploadError::Archive(error)) if owner_epoch != ANY_EPOCH => {
                 tracing::warn!(%error, "cannot change the archive's owner")
             }
@@ -129,7 +133,6 @@ impl<'a> OwnedArchive<'a> {
 
     /// Replaces the owner `owner_epoch` if it is an earlier one, or if an earlier release wrote it.
     async fn claim_ownership(&mut self, owner_epoch: Epoch) -> Result<(), UploadError> {
-        self.archive.raise_identity_version().await?;
         if owner_epoch != self.epoch || !self.archive.get_lineage().await?.names_origins {
             let lineage = get_lineage(self.handle);
             self.check_epoch()?;

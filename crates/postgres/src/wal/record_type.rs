@@ -91,7 +91,7 @@ impl RecordType {
     /// The last record of a server that has stopped cleanly. It also ends crash recovery.
     pub const SHUTDOWN_CHECKPOINT: Self = Self { manager: manager::XLOG, opcode: 0 };
     /// The record that ends any other checkpoint.
-    pub(crate) const ONLINE_CHECKPOINT: Self = Self { manager: manager::XLOG, opcode: 1 };
+    pub const ONLINE_CHECKPOINT: Self = Self { manager: manager::XLOG, opcode: 1 };
     /// The record that creates a fork of a relation.
     pub const CREATE_FORK: Self = Self { manager: manager::STORAGE, opcode: 1 };
     /// The record that ends a WAL segment early.

@@ -170,10 +170,6 @@ async fn restore_keeps_its_position_past_the_retention_of_a_running_source() {
     let writer = source_client.open_writer().await.unwrap();
     source_history.append_records(&writer, 3 << 20).await;
     let archive = Archive::open(source.get_config()).await.unwrap();
-    wait_until("the source grants pins", async || {
-        archive.read_lineage().await.unwrap().names_origins.then_some(())
-    })
-    .await;
     let mut history = source_history.clone();
     let restored = create_target(&source, &history, &["restore", "--no-wait"]);
     let pins = source.run_command(&["branch", "list", "--json"]).expect_json();

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use surgepage_local_cluster::NodeId;
+use surgepage_postgres_process::run_command;
 use surgepage_protocol::ReplicaId;
 
 use super::UpgradedCluster;
@@ -30,9 +31,9 @@ fn query_replicas(cluster: &UpgradedCluster, field: &str) -> Vec<Option<u64>> {
     replicas.iter().map(|replica| replica["status"][field].as_u64()).collect()
 }
 
-#[tokio::test]
-async fn late_snapshot_of_lost_wal_is_skipped_after_the_upgrade() {
-    let Some(database) = UpgradedDatabase::create("0.2.0") else { return };
+/// Returns the stopped database, whose archive ends after the late snapshot.
+async fn store_late_snapshot_of_lost_wal() -> Option<UpgradedDatabase> {
+    let database = UpgradedDatabase::create("0.2.0")?;
     let cluster = &database.cluster;
     let get_saved_position =
         || query_replicas(cluster, "saved").into_iter().max().flatten().unwrap();
@@ -87,10 +88,37 @@ async fn late_snapshot_of_lost_wal_is_skipped_after_the_upgrade() {
     let primary = database.start_node(&cluster.old_binary, &[]);
     primary.endpoint.run_sql(&insert("new", 20_000)).unwrap();
     drop(primary);
+    let end = get_saved_position();
+    wait_until("the WAL is archived", async || (get_archived_end(cluster) >= end).then_some(()))
+        .await;
     cluster.old.kill_all();
     chunks.iter().chain(&late_snapshots).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    Some(database)
+}
 
-    cluster.start_current_nodes().await;
+fn get_archived_end(cluster: &UpgradedCluster) -> u64 {
+    let arguments = ["archive", "range", "--json"];
+    let output = run_command(&mut cluster.create_command(&cluster.old_binary, &arguments));
+    serde_json::from_str::<serde_json::Value>(&output.unwrap()).unwrap()["newest"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn restore_refuses_a_snapshot_of_lost_wal_that_no_record_identifies() {
+    let Some(database) = store_late_snapshot_of_lost_wal().await else { return };
+    let cluster = &database.cluster;
+    // As if no primary had taken over since the recovery.
+    read_objects(cluster, "user-files").keys().for_each(|path| fs::remove_file(path).unwrap());
+    let position = get_archived_end(cluster).to_string();
+    let mut command = cluster.create_command(BINARY, &["restore", "--position", &position]);
+    let result = run_command(command.arg("--dir").arg(cluster.directory.path().join("restored")));
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("is of WAL that a forced recovery has lost"), "{error}");
+}
+
+#[tokio::test]
+async fn late_snapshot_of_lost_wal_is_skipped_after_the_upgrade() {
+    let Some(database) = store_late_snapshot_of_lost_wal().await else { return };
+    database.cluster.start_current_nodes().await;
     for arguments in [&["--read-node"][..], &[]] {
         let node = database.start_node(BINARY, arguments);
         let rows = node.endpoint.run_sql("select kind, count(*) from t group by 1 order by 1");
