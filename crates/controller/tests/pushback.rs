@@ -352,3 +352,22 @@ fn appends_that_a_silent_copy_held_back_are_released_gradually() {
     assert!(counts().max() < Some(110), "{:?} appends were admitted in 50 ms", counts().max());
     assert_eq!(ends[1500], 1500 * BYTES_PER_MILLISECOND);
 }
+
+#[test]
+fn backlog_of_a_last_copy_that_catches_up_stops_no_writer_unless_its_memory_is_scarce() {
+    for (resource, scarce_resource) in [
+        (Resource::Memory, None),
+        (Resource::PageChain, None),
+        (Resource::Memory, Some(Resource::Memory)),
+    ] {
+        let (mut limiter, saved) = (create_limiter(1), Position(BOUND / 2));
+        for server in 0..2 {
+            let mut report =
+                ReportProgress { is_serving: false, scarce_resource, ..create_report(server, 0) };
+            let (position_limit, window_bytes) = (Position(100), 10_000);
+            report.limits.push(ResourceLimit { resource, position_limit, window_bytes });
+            limiter.handle_report(Duration::ZERO, saved, &report);
+        }
+        assert_eq!(limiter.try_admit(Duration::ZERO, saved, 100), scarce_resource.is_none());
+    }
+}

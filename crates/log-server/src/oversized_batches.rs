@@ -50,7 +50,11 @@ async fn measure_batch(handle: &LogHandle, batch: OversizedBatch) -> Option<u64>
         }
     }
     let index_bytes = handle.run_blocking(move |node| {
-        batch.measure_index_bytes(&*node.format, &BTreeSet::from_iter(indexed_pages))
+        batch.measure_index_bytes(
+            &*node.format,
+            &BTreeSet::from_iter(indexed_pages),
+            (&*map).into(),
+        )
     });
     Some(index_bytes.await)
 }

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hint::{black_box, select_unpredictable};
 
 use surgepage_format::{FileId, PageId, Position, RecordSink, Truncation, mix_bits};
-use surgepage_protocol::shard::STRIPE_PAGES;
+use surgepage_protocol::shard::{STRIPE_PAGES, ServingTopology};
+
+use super::shard_skew::{BatchSkew, StreamSkew, allows_skew};
 
 /// The index memory that a stripe's first and second page in a batch can add. Either may be the one
 /// that gives the stripe an entry for every page.
@@ -43,20 +45,25 @@ pub struct PeakIndexEstimator<F> {
     page_masks: BTreeMap<(FileId, u32), u32>,
     max_stripe_count: usize,
     index_bytes: u64,
+    skew: BatchSkew,
     peak_bytes: u64,
 }
 
 impl<F: Fn(PageId) -> bool> PeakIndexEstimator<F> {
     /// Creates an estimator to which a page adds nothing if it `is_indexed`.
-    pub fn new(is_indexed: F) -> Self {
-        Self::with_stripe_limit(is_indexed, usize::MAX)
+    pub fn new(is_indexed: F, topology: ServingTopology) -> Self {
+        Self::with_stripe_limit(is_indexed, topology, usize::MAX)
     }
 
     /// Like [`Self::new`], but the result is only an upper bound once it tracks `max_stripe_count`
     /// stripes: each further record counts as a new stripe, which no truncation removes.
-    pub(super) fn with_stripe_limit(is_indexed: F, max_stripe_count: usize) -> Self {
-        let page_masks = BTreeMap::new();
-        Self { is_indexed, page_masks, max_stripe_count, index_bytes: 0, peak_bytes: 0 }
+    pub(super) fn with_stripe_limit(
+        is_indexed: F,
+        topology: ServingTopology,
+        max_stripe_count: usize,
+    ) -> Self {
+        let (page_masks, skew) = (BTreeMap::new(), BatchSkew::new(topology));
+        Self { is_indexed, page_masks, max_stripe_count, index_bytes: 0, skew, peak_bytes: 0 }
     }
 
     /// Returns the peak over the records so far.
@@ -70,17 +77,19 @@ impl<F: Fn(PageId) -> bool> RecordSink for PeakIndexEstimator<F> {
         if (self.is_indexed)(PageId { file, block }) {
             return;
         }
-        if self.page_masks.len() < self.max_stripe_count {
+        let byte_count = if self.page_masks.len() < self.max_stripe_count {
             let page_mask =
                 self.page_masks.entry((file, block - block % STRIPE_PAGES)).or_default();
-            self.index_bytes -= estimate_stripe_bytes(*page_mask);
+            let old_bytes = estimate_stripe_bytes(*page_mask);
             *page_mask |= 1 << (block % STRIPE_PAGES);
-            self.index_bytes += estimate_stripe_bytes(*page_mask);
+            estimate_stripe_bytes(*page_mask) - old_bytes
         } else {
             // No record adds more than the first page of a stripe.
-            self.index_bytes += STRIPE_BYTES_BY_PAGE_COUNT[1];
-        }
-        self.peak_bytes = self.peak_bytes.max(self.index_bytes);
+            STRIPE_BYTES_BY_PAGE_COUNT[1]
+        };
+        self.index_bytes += byte_count;
+        let estimate = self.skew.add_page(PageId { file, block }, byte_count, self.index_bytes);
+        self.peak_bytes = self.peak_bytes.max(estimate);
     }
 
     fn push_truncation(&mut self, _: Position, truncation: Truncation) {
@@ -88,9 +97,10 @@ impl<F: Fn(PageId) -> bool> RecordSink for PeakIndexEstimator<F> {
         // Any other truncation would visit stripes that it keeps, so it is taken to free nothing.
         if first_file == last_file || (first_file < last_file && block_count == 0) {
             let stripes = (first_file, block_count)..=(last_file, u32::MAX);
-            let removed_stripes = self.page_masks.extract_if(stripes, |_, _| true);
-            self.index_bytes -=
-                removed_stripes.map(|(_, mask)| estimate_stripe_bytes(mask)).sum::<u64>();
+            for ((file, block), mask) in self.page_masks.extract_if(stripes, |_, _| true) {
+                self.index_bytes -= estimate_stripe_bytes(mask);
+                self.skew.remove_page(PageId { file, block }, estimate_stripe_bytes(mask));
+            }
         }
     }
 }
@@ -104,6 +114,9 @@ pub struct IndexGrowth {
     truncation_count: u64,
     /// The stripe hash and the page's bit of each record that `recent_stripes` lacks so far.
     staged_pages: Vec<(u64, u32)>,
+    /// Their ids, if `skew` needs them.
+    staged_ids: Vec<PageId>,
+    pub(super) skew: StreamSkew,
     total_bytes: u64,
     /// Batch ends with their totals, oldest first. Never empty.
     samples: VecDeque<(Position, u64)>,
@@ -115,6 +128,8 @@ impl Default for IndexGrowth {
             recent_stripes: vec![0; RECENT_STRIPE_COUNT],
             truncation_count: 0,
             staged_pages: Vec::with_capacity(MAX_STAGED_PAGES),
+            staged_ids: Vec::new(),
+            skew: StreamSkew::default(),
             total_bytes: 0,
             samples: VecDeque::from([(Position(0), 0)]),
         }
@@ -169,14 +184,19 @@ impl IndexGrowth {
         // This loop has no branch and no store, so all its loads are in flight together.
         let masks = self.staged_pages.iter().map(|(hash, _)| self.find_stripe(*hash).2);
         black_box(masks.fold(0, |union, mask| union | mask));
-        for &(hash, page_bit) in &self.staged_pages {
+        for (staged_index, &(hash, page_bit)) in self.staged_pages.iter().enumerate() {
             let (index, tag, old_mask) = self.find_stripe(hash);
             let new_mask = old_mask | page_bit;
             self.recent_stripes[index] = u64::from(tag) << 32 | u64::from(new_mask);
-            self.total_bytes += ACTIVE_PAGE_BYTES * u64::from(new_mask != old_mask)
+            let byte_count = ACTIVE_PAGE_BYTES * u64::from(new_mask != old_mask)
                 + estimate_stripe_bytes(new_mask)
                 - estimate_stripe_bytes(old_mask);
+            self.total_bytes = match self.staged_ids.get(staged_index) {
+                Some(&id) if byte_count > 0 => self.skew.add_page(id, byte_count, self.total_bytes),
+                _ => self.total_bytes + byte_count,
+            };
         }
+        self.staged_ids.clear();
         self.staged_pages.clear();
     }
 
@@ -201,6 +221,9 @@ impl RecordSink for IndexGrowth {
     #[inline]
     fn push_record(&mut self, page_id: PageId, _: Position, _: &[&[u8]]) {
         self.staged_pages.push(self.hash_page(page_id));
+        if allows_skew(&self.skew.topology) {
+            self.staged_ids.push(page_id);
+        }
         if self.staged_pages.len() == MAX_STAGED_PAGES {
             self.add_staged_pages();
         }
@@ -218,8 +241,12 @@ mod tests {
     #[test]
     fn estimate_with_a_stripe_limit_is_an_upper_bound_and_tracks_no_further_stripes() {
         for max_stripe_count in 0..12 {
-            let mut exact = PeakIndexEstimator::new(|_| false);
-            let mut bounded = PeakIndexEstimator::with_stripe_limit(|_| false, max_stripe_count);
+            let mut exact = PeakIndexEstimator::new(|_| false, Default::default());
+            let mut bounded = PeakIndexEstimator::with_stripe_limit(
+                |_| false,
+                Default::default(),
+                max_stripe_count,
+            );
             for random in (0..1000).map(mix_bits) {
                 let page_id = PageId::new(u128::from(random % 10), (random >> 8) as u32 % 3);
                 if (random >> 40) % 8 == 0 {

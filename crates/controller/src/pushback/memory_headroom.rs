@@ -11,14 +11,19 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::progress::{
     MemoryHeadroom, ReportProgress, Resource, ResourceLimit,
 };
+use surgepage_protocol::shard::ServingTopology;
 
 use super::WriteLimiter;
 use super::index_growth::{
     IndexGrowth, MAX_INDEX_BYTES_PER_LOG_BYTE, MAX_TRACKED_STRIPE_COUNT, PeakIndexEstimator,
 };
+use super::shard_skew::SLACK_BYTES;
 
 /// A batch that adds this much to the index fits in the memory that a worker keeps free.
 const SMALL_BATCH_INDEX_BYTES: u64 = 1 << 20;
+
+/// A worker that has never reported is assumed to have one in this many bytes of its memory free.
+const MEMORY_BYTES_PER_ASSUMED_BYTE: u64 = 4;
 
 /// The replicated headroom is at least this fraction of the actual one.
 const MIN_REPLICATED_FRACTION: u64 = 8;
@@ -49,17 +54,22 @@ pub(super) struct MemoryHeadrooms {
     pub growth: IndexGrowth,
     /// The limits of each worker that has any.
     limits: BTreeMap<WorkerId, GrowthLimits>,
+    /// The headroom of a worker, before scaling, while nothing else is known about any.
+    pub default_headroom_bytes: Option<u64>,
     /// Each limit of the in-sync workers, lowest first.
     member_limits: [BTreeSet<(u64, WorkerId)>; 3],
 }
 
 impl MemoryHeadrooms {
-    /// Until it reports, a new worker is assumed to have the lowest limits.
-    pub fn add_worker(&mut self, worker: WorkerId) {
+    /// Until it reports, a new worker is assumed to have the lowest limits, or else the default
+    /// headroom times `scale_factor`.
+    pub fn add_worker(&mut self, worker: WorkerId, scale_factor: f64) {
         if let [Some(free), Some(index), Some(reserve)] =
             self.member_limits.each_ref().map(BTreeSet::first)
         {
             self.limits.insert(worker, [free.0, index.0, reserve.0]);
+        } else if let Some(byte_count) = self.default_headroom_bytes {
+            self.limits.insert(worker, [(byte_count as f64 * scale_factor) as u64; 3]);
         }
     }
 
@@ -68,6 +78,10 @@ impl MemoryHeadrooms {
         self.remove_worker(worker);
         self.limits.insert(worker, [headroom_bytes; 3]);
         self.set_membership(worker, true);
+    }
+
+    pub fn has_limits(&self, worker: WorkerId) -> bool {
+        self.limits.contains_key(&worker)
     }
 
     pub fn remove_worker(&mut self, worker: WorkerId) {
@@ -146,7 +160,21 @@ impl<T> WriteLimiter<T> {
     /// Returns the sink that measures a [`BatchSize::index_bytes`], or an upper bound of it.
     pub fn create_index_estimator(&self) -> PeakIndexEstimator<impl Fn(PageId) -> bool> {
         let is_indexed = |page_id| self.workers.memory.growth.has_recent_page(page_id);
-        PeakIndexEstimator::with_stripe_limit(is_indexed, MAX_TRACKED_STRIPE_COUNT)
+        let topology = self.get_topology().clone();
+        PeakIndexEstimator::with_stripe_limit(is_indexed, topology, MAX_TRACKED_STRIPE_COUNT)
+    }
+
+    /// Returns the topology that a [`PeakIndexEstimator`] needs.
+    pub fn get_topology(&self) -> &ServingTopology {
+        &self.workers.memory.growth.skew.topology
+    }
+
+    /// Takes the memory that is configured for a worker of each server. The least limits new pages
+    /// until the cluster's first report. Call it before any report.
+    pub fn set_configured_memory(&mut self, worker_bytes: impl IntoIterator<Item = u64>) {
+        if let Some(byte_count) = worker_bytes.into_iter().filter(|count| *count > 0).min() {
+            self.workers.set_default_headroom(byte_count / MEMORY_BYTES_PER_ASSUMED_BYTE);
+        }
     }
 
     /// Returns the largest [`BatchSize::index_bytes`] that is admitted.
@@ -174,7 +202,10 @@ impl<T> WriteLimiter<T> {
 
     /// Returns whether a batch of `byte_count` bytes needs a [`BatchSize::index_bytes`].
     pub fn may_fill_index(&self, byte_count: u64) -> bool {
-        byte_count * MAX_INDEX_BYTES_PER_LOG_BYTE > self.workers.memory.get_max_index_bytes()
+        let index_bytes = byte_count * MAX_INDEX_BYTES_PER_LOG_BYTE;
+        let factor = self.get_topology().get_max_scale_factor();
+        let skewed_bytes = (index_bytes.saturating_sub(SLACK_BYTES) as f64 * factor) as u64;
+        index_bytes.max(skewed_bytes) > self.workers.memory.get_max_index_bytes()
     }
 
     pub(super) fn has_memory_for(&self, size: BatchSize) -> bool {

@@ -16,6 +16,7 @@ mod memory_headroom;
 mod receive_lag;
 mod report_pacing;
 mod reported_limits;
+mod shard_skew;
 mod stall;
 mod truncation;
 

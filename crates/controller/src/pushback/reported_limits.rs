@@ -31,6 +31,15 @@ impl Shortages {
         report_interval: Duration,
     ) -> Vec<ResourceLimit> {
         let limits = report.limits.iter().copied().filter(|limit| {
+            // A copy that catches up fills these by its own pace, and bounds them by fetching less.
+            // Their limits are near its received position, so they would stop writers until it serves.
+            let is_transient = match limit.resource {
+                Resource::Memory => report.scarce_resource != Some(Resource::Memory),
+                resource => matches!(resource, Resource::PageChain | Resource::ReplayCpu),
+            };
+            if is_transient && !report.is_serving {
+                return false;
+            }
             let always_applies = match limit.resource {
                 Resource::ApplyLag => true,
                 Resource::Memory => false,

@@ -1,6 +1,7 @@
 //! Converts a worker's resource use into limits on the log's end.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use surgepage_protocol::control::progress::{Resource, ResourceLimit};
 
@@ -10,9 +11,12 @@ use super::settings::ReplaySettings;
 use crate::filter::SmoothedRatio;
 use crate::usage_limit::{WINDOW_SECONDS, compute_usage_limit, convert_delay_to_usage};
 
+/// Less overdue replay than this throttles no writer.
+pub const MIN_THROTTLED_OVERDUE_TIME: Duration = Duration::from_millis(100);
+
 /// The seconds of overdue replay from which writers are throttled, and at which they stop. A
 /// quarter of the range is the loop's time constant, which must be several report intervals.
-const THROTTLED_OVERDUE_SECONDS: Range<f64> = 0.1..0.8;
+const THROTTLED_OVERDUE_SECONDS: Range<f64> = MIN_THROTTLED_OVERDUE_TIME.as_secs_f64()..0.8;
 
 /// The last fraction of the disk, over which the disk's limit falls from a whole window to zero.
 const DISK_RESERVE_FRACTION: f64 = 0.05;

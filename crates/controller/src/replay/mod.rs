@@ -21,6 +21,7 @@ use surgepage_protocol::control::page_server::WorkerLoad;
 use surgepage_protocol::control::progress::ResourceLimit;
 
 use self::limits::LimitEstimator;
+pub use self::limits::MIN_THROTTLED_OVERDUE_TIME;
 pub use self::policy::interface::{CHAIN_LIMIT, ReplayPolicy};
 pub use self::policy::{PolicyError, compute_quiet_wait_seconds, parse_policy};
 use self::sample::SampleHistory;

@@ -10,6 +10,7 @@ use surgepage_controller::pushback::PeakIndexEstimator;
 use surgepage_format::{PageId, Position, RecordFormat, RecordSink, Truncation};
 use surgepage_protocol::WriterId;
 use surgepage_protocol::message::Append;
+use surgepage_protocol::shard::ServingTopology;
 
 /// The bound on the batches that are kept. Further ones wait until one of them has an outcome.
 const MAX_BATCH_COUNT: usize = 8;
@@ -49,8 +50,10 @@ impl OversizedBatch {
         &self,
         format: &dyn RecordFormat,
         indexed_pages: &BTreeSet<PageId>,
+        topology: ServingTopology,
     ) -> u64 {
-        let estimator = PeakIndexEstimator::new(|page_id| indexed_pages.contains(&page_id));
+        let estimator =
+            PeakIndexEstimator::new(|page_id| indexed_pages.contains(&page_id), topology);
         self.split_records(format, estimator).get_peak_bytes()
     }
 

@@ -1,10 +1,12 @@
 //! Which workers serve shards together. It is built before the log replica is locked, and is flat,
 //! so that the leader adopts a new map and drops the old one without any work for each shard.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use super::ShardMap;
+use surgepage_format::PageId;
+
+use super::{ShardId, ShardMap};
 use crate::WorkerId;
 
 /// The serving workers and their copy sets: the distinct lists of a shard's serving copies. A copy
@@ -18,6 +20,11 @@ struct Tables {
     copy_sets: IndexLists,
     /// The indexes of each worker's copy sets.
     worker_copy_sets: IndexLists,
+    /// The index of each shard's copy set.
+    shard_copy_sets: Vec<u32>,
+    /// See [`ServingTopology::get_scale_factor`].
+    scale_factors: Vec<f64>,
+    max_scale_factor: f64,
 }
 
 /// Lists of indexes, in two allocations.
@@ -43,11 +50,16 @@ impl IndexLists {
 
 impl From<&ShardMap> for ServingTopology {
     fn from(map: &ShardMap) -> Self {
-        let mut known_sets = HashSet::new();
-        let lists = map.shards.iter().map(|copies| &copies.serving);
-        let distinct_sets: Vec<_> = lists.filter(|list| known_sets.insert(*list)).collect();
+        let (mut set_indexes, mut distinct_sets) = (HashMap::new(), Vec::new());
+        let shard_copy_sets = Vec::from_iter(map.shards.iter().map(|copies| {
+            *set_indexes.entry(&copies.serving).or_insert_with(|| {
+                distinct_sets.push(&copies.serving);
+                distinct_sets.len() as u32 - 1
+            })
+        }));
         let workers: BTreeSet<_> = distinct_sets.iter().copied().flatten().copied().collect();
-        let mut tables = Tables { workers: workers.into_iter().collect(), ..Tables::default() };
+        let mut tables =
+            Tables { workers: workers.into_iter().collect(), shard_copy_sets, ..Tables::default() };
         let mut sets_by_worker = vec![Vec::new(); tables.workers.len()];
         for (set_index, copy_set) in (0..).zip(distinct_sets) {
             tables.copy_sets.push_list(copy_set.iter().map(|worker| {
@@ -57,6 +69,14 @@ impl From<&ShardMap> for ServingTopology {
             }));
         }
         sets_by_worker.into_iter().for_each(|list| tables.worker_copy_sets.push_list(list));
+        let mut shard_counts = vec![0.0; tables.workers.len()];
+        for &set_index in &tables.shard_copy_sets {
+            let copy_set = tables.copy_sets.get_list(set_index as usize);
+            copy_set.iter().for_each(|&index| shard_counts[index as usize] += 1.0);
+        }
+        tables.scale_factors =
+            shard_counts.iter().map(|count| map.shards.len() as f64 / count).collect();
+        tables.max_scale_factor = tables.scale_factors.iter().copied().fold(0.0, f64::max);
         Self(Arc::new(tables))
     }
 }
@@ -71,6 +91,25 @@ impl ServingTopology {
     /// Returns the index of `worker`, if it serves a shard.
     pub fn find_worker_index(&self, worker: WorkerId) -> Option<usize> {
         self.0.workers.binary_search(&worker).ok()
+    }
+
+    /// Returns the copy set of the shard that holds `page_id`. The map must have shards.
+    #[inline]
+    pub fn find_page_copy_set(&self, page_id: PageId) -> &[u32] {
+        let shard = ShardId::for_page(page_id, self.0.shard_copy_sets.len() as u32);
+        self.0.copy_sets.get_list(self.0.shard_copy_sets[shard.0 as usize] as usize)
+    }
+
+    /// Returns the number of all shards, divided by the number that `worker_index` serves.
+    #[inline]
+    pub fn get_scale_factor(&self, worker_index: usize) -> f64 {
+        self.0.scale_factors[worker_index]
+    }
+
+    /// Returns the largest [`Self::get_scale_factor`], or 0 without workers.
+    #[inline]
+    pub fn get_max_scale_factor(&self) -> f64 {
+        self.0.max_scale_factor
     }
 
     /// Iterates over the copy sets that contain `worker_index`.

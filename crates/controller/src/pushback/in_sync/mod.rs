@@ -28,6 +28,7 @@ use super::report_pacing::{
     MIN_REPORT_INTERVAL, compute_report_interval, compute_silence_timeout, is_urgent,
 };
 use super::reported_limits::{Shortages, widen_limit};
+use super::shard_skew::StreamSkew;
 
 /// The lag headroom for an early rejoin. Overload leaves more.
 const MIN_REJOIN_HEADROOM: f64 = 0.25;
@@ -171,6 +172,7 @@ impl InSyncSet {
             self.update_lowest_receive_limit(now);
         }
         self.topology = topology.clone();
+        self.memory.growth.skew = StreamSkew::new(topology.clone());
         let mut membership = Vec::from_iter(self.workers.iter().map(|state| state.is_in_sync));
         let absent_indexes =
             Vec::from_iter((0..membership.len()).filter(|&index| !membership[index]));
@@ -229,7 +231,7 @@ impl InSyncSet {
                 silence_time: now + compute_silence_timeout(interval),
                 report: Box::new(LatestReport { time: now, saved, limits, ..Default::default() }),
             });
-            self.memory.add_worker(*id);
+            self.memory.add_worker(*id, topology.get_scale_factor(index));
             self.set_membership(index, true);
         }
     }
@@ -238,6 +240,17 @@ impl InSyncSet {
     pub fn assume_headroom(&mut self, headroom_bytes: u64) {
         for worker in self.topology.get_workers() {
             self.memory.assume_headroom(*worker, headroom_bytes);
+        }
+    }
+
+    /// Gives `headroom_bytes` to each worker, also of a later map, about which nothing else is known.
+    pub fn set_default_headroom(&mut self, headroom_bytes: u64) {
+        self.memory.default_headroom_bytes = Some(headroom_bytes);
+        for (index, &worker) in self.topology.get_workers().iter().enumerate() {
+            if !self.memory.has_limits(worker) {
+                self.memory.add_worker(worker, self.topology.get_scale_factor(index));
+                self.memory.set_membership(worker, self.workers[index].is_in_sync);
+            }
         }
     }
 
