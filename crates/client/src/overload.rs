@@ -6,12 +6,13 @@
 //! If that queue keeps growing, its older reads are deferred: they go on only on spare capacity, so
 //! that an overload's backlog does not slow the reads that follow it.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 const INITIAL_WINDOW_SIZE: usize = 8;
@@ -25,6 +26,10 @@ const REFUSAL_EPISODE: Duration = Duration::from_millis(200);
 
 /// The window stops applying once it has room, and no read was refused or has waited for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
+
+/// A worker refuses reads before they have queued this long. So such a round waits for something else,
+/// like the replay of a hot page, and gives its slot to the next read.
+const MAX_SLOT_DURATION: Duration = Duration::from_millis(150);
 
 /// The queue grows in an interval with a tenth more new reads than replies.
 const TREND_INTERVAL: Duration = Duration::from_millis(400);
@@ -54,6 +59,9 @@ pub(crate) struct OverloadWindow {
 
 struct WindowState {
     size: usize,
+    /// The start of each round that holds a slot, by the round's number.
+    slot_holders: BTreeMap<u64, Instant>,
+    round_count: u64,
     reply_count: usize,
     /// Below this size, every reply grows the window.
     slow_start_size: usize,
@@ -94,7 +102,7 @@ impl QueueTrend {
 /// Allows one round of a read.
 pub(crate) struct WindowPermit<'a> {
     window: &'a OverloadWindow,
-    slot: SemaphorePermit<'a>,
+    round_number: u64,
     next_deferred_time: Option<tokio::sync::MutexGuard<'a, Instant>>,
     pub start_time: Instant,
 }
@@ -104,6 +112,8 @@ impl OverloadWindow {
         let now = Instant::now();
         let state = WindowState {
             size: INITIAL_WINDOW_SIZE,
+            slot_holders: BTreeMap::new(),
+            round_count: 0,
             reply_count: 0,
             slow_start_size: usize::MAX,
             episode_end: now,
@@ -135,6 +145,7 @@ impl OverloadWindow {
     pub async fn acquire_permit(&self, deadline: Instant, is_retry: bool) -> WindowPermit<'_> {
         let now = Instant::now();
         self.lock_state().trend.record_arrival(now, is_retry);
+        self.release_overdue_slots();
         if self.slots.available_permits() == 0 {
             self.lock_state().congestion_time = now;
         } else if now >= self.lock_state().congestion_time + RECOVERY_TIME {
@@ -162,12 +173,27 @@ impl OverloadWindow {
             if permit.is_some() || self.lock_state().trend.growth_count >= MIN_GROWTH_INTERVALS {
                 return permit;
             }
+            self.release_overdue_slots();
         }
     }
 
     async fn acquire_slot(&self) -> WindowPermit<'_> {
-        let slot = self.slots.acquire().await.expect("the semaphore is never closed");
-        WindowPermit { window: self, slot, next_deferred_time: None, start_time: Instant::now() }
+        self.slots.acquire().await.expect("the semaphore is never closed").forget();
+        let (mut state, start_time) = (self.lock_state(), Instant::now());
+        state.round_count += 1;
+        let round_number = state.round_count;
+        state.slot_holders.insert(round_number, start_time);
+        WindowPermit { window: self, round_number, next_deferred_time: None, start_time }
+    }
+
+    fn release_overdue_slots(&self) {
+        let (mut state, now) = (self.lock_state(), Instant::now());
+        while let Some(oldest) = state.slot_holders.first_entry()
+            && now >= *oldest.get() + MAX_SLOT_DURATION
+        {
+            oldest.remove();
+            self.slots.add_permits(1);
+        }
     }
 
     async fn acquire_deferred_slot(&self) -> WindowPermit<'_> {
@@ -175,10 +201,11 @@ impl OverloadWindow {
         if *next_time > Instant::now() {
             sleep_until(*next_time).await;
         }
-        let permit = self.acquire_slot().await;
+        let mut permit = self.acquire_slot().await;
         // This pause applies if the read is cancelled.
         *next_time = permit.start_time + MAX_DEFERRED_PAUSE;
-        WindowPermit { next_deferred_time: Some(next_time), ..permit }
+        permit.next_deferred_time = Some(next_time);
+        permit
     }
 
     fn lock_state(&self) -> MutexGuard<'_, WindowState> {
@@ -188,9 +215,9 @@ impl OverloadWindow {
 
 impl WindowPermit<'_> {
     /// Ends the round. `was_refused` is whether any copy refused it for overload.
-    pub fn finish_round(self, was_refused: bool) {
+    pub fn finish_round(mut self, was_refused: bool) {
         let (now, mut state) = (Instant::now(), self.window.lock_state());
-        if let Some(mut next_time) = self.next_deferred_time {
+        if let Some(mut next_time) = self.next_deferred_time.take() {
             let excess_latency = (now - self.start_time).saturating_sub(DEFERRED_TARGET_LATENCY);
             *next_time = now + (excess_latency * DEFERRED_PAUSE_FACTOR).min(MAX_DEFERRED_PAUSE);
         }
@@ -201,9 +228,11 @@ impl WindowPermit<'_> {
                 (state.slow_start_size, state.episode_end) =
                     (state.size * 3 / 4, now + REFUSAL_EPISODE);
             }
-            if state.size > 1 {
+            if state.size > 1
+                && (state.slot_holders.remove(&self.round_number).is_some()
+                    || self.window.slots.forget_permits(1) == 1)
+            {
                 state.size -= 1;
-                self.slot.forget();
             }
         } else if self.window.slots.available_permits() == 0 {
             state.reply_count += 1;
@@ -213,6 +242,14 @@ impl WindowPermit<'_> {
                 state.size += 1;
                 self.window.slots.add_permits(1);
             }
+        }
+    }
+}
+
+impl Drop for WindowPermit<'_> {
+    fn drop(&mut self) {
+        if self.window.lock_state().slot_holders.remove(&self.round_number).is_some() {
+            self.window.slots.add_permits(1);
         }
     }
 }

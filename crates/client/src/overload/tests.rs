@@ -86,3 +86,21 @@ async fn burst_and_closed_loop_that_fit_the_timeout_fail_no_read() {
         join_all((0..2000).map(run_loop)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_a_hot_page_do_not_hold_up_other_reads() {
+    let (worker, start_time) = (MockWorker::new(), Instant::now());
+    let read_page = async |index: u32| {
+        let arrival_time = start_time + Duration::from_millis(8) * index;
+        sleep_until(arrival_time).await;
+        let deadline = arrival_time + Duration::from_secs(2);
+        let permit =
+            timeout_at(deadline, worker.window.acquire_permit(deadline, false)).await.ok()?;
+        let service_time = if index.is_multiple_of(3) { 400 * SERVICE_TIME } else { SERVICE_TIME };
+        sleep_until(Instant::now() + service_time).await;
+        permit.finish_round(false);
+        (Instant::now() < deadline).then_some(())
+    };
+    let results = join_all((0..2000).map(read_page)).await;
+    assert_eq!(results.iter().flatten().count(), results.len());
+}
