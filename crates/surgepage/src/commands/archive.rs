@@ -46,7 +46,13 @@ enum Action {
     ///
     /// It needs a leader, unless the log needs `log force-recover`.
     #[command(after_help = "Example:\n  surgepage archive create --cluster cluster.toml")]
-    Create(CommonArguments),
+    Create {
+        /// State that the shards without a copy on a running page server are lost for good
+        #[arg(long)]
+        accept_lost_shards: bool,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -68,7 +74,7 @@ struct RangeReport {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let (Action::Range(common) | Action::Position { common, .. } | Action::Create(common)) =
+    let (Action::Range(common) | Action::Position { common, .. } | Action::Create { common, .. }) =
         &action;
     let config = &common.client.cluster.load_config()?;
     match action {
@@ -90,7 +96,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         Action::Position { time, .. } => {
             common.output.print(&find_position_at(config, time).await?, ToString::to_string)
         }
-        Action::Create(_) => {
+        Action::Create { accept_lost_shards, .. } => {
             let client = common.client.create_client()?;
             let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
             let (status, start) = loop {
@@ -101,7 +107,9 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 }
                 sleep(CHECKPOINT_POLL_INTERVAL).await;
             };
-            if config.is_imported == Some(true) {
+            if (config.is_imported == Some(true) || start > config.start_position)
+                && !accept_lost_shards
+            {
                 check_shards_loaded(&client, status, start).await?;
             }
             Archive::create_at(config, start).await?;
@@ -115,8 +123,9 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     }
 }
 
-/// Fails unless every shard has a complete copy that the log after `start` can continue. The initial
-/// pages of a branch, restore or import are not in the log, and a new archive names no source.
+/// Fails unless every shard has a complete copy that the log after `start` can continue. That log
+/// lacks earlier records and the initial pages of a branch, restore or import, and a new archive names
+/// no source.
 async fn check_shards_loaded(
     client: &Client,
     status: ClusterStatus,
@@ -136,7 +145,8 @@ async fn check_shards_loaded(
         newest_map.is_some_and(|map| has_every_shard(&servers, map, start)),
         "the running page servers lack a complete copy of every shard, so a new archive would miss \
          pages; run them with the old [archive] until `status` shows no loading shard, and for a \
-         branch, first run `branch detach`"
+         branch, first run `branch detach`; if those copies and the old archive are lost for good, \
+         pass --accept-lost-shards"
     );
     Ok(())
 }

@@ -22,6 +22,17 @@ impl Scenario {
 }
 
 #[tokio::test]
+async fn new_archive_after_a_trim_needs_a_copy_of_every_shard() {
+    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |_| {}).await;
+    scenario.append_until_log_is_trimmed().await;
+    scenario.cluster.kill(SERVER);
+    scenario.remove_archive().await;
+    let cluster = &scenario.cluster;
+    cluster.run_command(&["archive", "create"]).expect_error(1, "complete copy of every shard");
+    cluster.run_command(&["archive", "create", "--accept-lost-shards"]).expect_success();
+}
+
+#[tokio::test]
 async fn new_archive_gets_snapshots_of_workers_without_pages() {
     let mut scenario = Scenario::start_with(3, LONG_HISTORY, |_| {}).await;
     scenario.append_records(1).await;
