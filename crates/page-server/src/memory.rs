@@ -155,7 +155,8 @@ impl MemoryGovernor {
 
     /// Measures how far each worker's unevictable memory can grow before indexing stops.
     pub fn measure_available_bytes(&self) -> u64 {
-        let resident_bytes = self.read_resident_bytes().unwrap_or(0);
+        // Further mapped pages are released before indexing stops, so they must refuse no batch.
+        let resident_bytes = self.read_memory_sizes().map_or(0, |(bytes, _)| bytes + PROGRAM_BYTES);
         let unevictable_bytes = resident_bytes.saturating_sub(TOTAL_EVICTABLE_BYTES.load(Relaxed));
         (self.limit_bytes.saturating_sub(unevictable_bytes) / self.worker_count)
             .saturating_sub(MIN_FREE_BYTES)
@@ -172,13 +173,19 @@ impl MemoryGovernor {
 
     /// Returns the resident memory, with at least [`PROGRAM_BYTES`] of mapped files.
     fn read_resident_bytes(&self) -> Option<u64> {
+        let (anonymous_bytes, file_bytes) = self.read_memory_sizes()?;
+        Some(anonymous_bytes + file_bytes.max(PROGRAM_BYTES))
+    }
+
+    /// Returns the resident memory that is anonymous, and that of mapped files.
+    fn read_memory_sizes(&self) -> Option<(u64, u64)> {
         let mut buffer = [0; 128];
         let length = self.statm_file.read_at(&mut buffer, 0).ok()?;
         let fields = str::from_utf8(&buffer[..length]).ok()?.split(' ').skip(1);
         let mut sizes = fields
             .map(|field| Some(field.parse::<u64>().ok()? * rustix::param::page_size() as u64));
         let (resident_bytes, file_bytes) = (sizes.next()??, sizes.next()??);
-        Some(resident_bytes + PROGRAM_BYTES.saturating_sub(file_bytes))
+        Some((resident_bytes.saturating_sub(file_bytes), file_bytes))
     }
 }
 

@@ -16,3 +16,8 @@
 - **Cost:** minor faults for the code in use, only while the cache is at its minimum. Their time was not measured.
 - **Other memory outside the store:** a worker subtracts from its reported headroom what the measured process lacks of it, up to 30% of the store's share.
 - **Not covered:** after the release, `VmHWM` was up to 3.2 MiB below an earlier reading, so `peak_memory_bytes` can understate a peak by that much.
+
+## Mapped pages refused a batch that fits
+
+A larger binary mapped 30 MB of itself, which lowered the reported headroom, so `large_batch_of_new_pages_that_fits_is_admitted_and_indexed` waited for good.
+Those pages are released only once the process is full, which a refused batch never causes. The headroom now counts only the program's fixed share.
