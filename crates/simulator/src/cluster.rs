@@ -34,9 +34,6 @@ const FAULT_PHASE_DURATION: Duration = Duration::from_secs(12);
 /// How long a healed cluster may take to save more log, and then to settle.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// How long replay retries a checksum mismatch that nothing repairs, before it passes that page.
-const MISMATCH_TIMEOUT: Duration = Duration::from_secs(30);
-
 const CONDITION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Cluster {
@@ -155,7 +152,8 @@ impl Cluster {
         self.run_until("more log is saved", |cluster| cluster.pages.saved > goal);
     }
 
-    /// Checks that one page server's failure fails no read and stops no writer.
+    /// Checks that one page server's failure fails no read and stops no writer, and that it catches
+    /// up although its bad sectors remain.
     fn fail_one_server(&mut self) {
         // The other copies must be free of damage.
         let is_first_damaged = self.servers[0].data_risk == DataRisk::Damage;
@@ -164,6 +162,9 @@ impl Cluster {
         let fault = if self.world.random.bool() { Fault::Pause } else { Fault::Crash };
         self.world.write_trace(format_args!("server {index} fails alone"));
         self.servers[index].inject_fault(fault, 3 * RECOVERY_TIMEOUT, &mut self.world);
+        if is_first_damaged {
+            self.servers[0].inject_fault(Fault::BadSectors, Duration::ZERO, &mut self.world);
+        }
         (self.is_loading, self.reader.load) = (true, Some(Expectation::Success));
         self.require_more_log();
         (self.is_loading, self.reader.load) = (false, None);
@@ -184,12 +185,8 @@ impl Cluster {
 
     fn run_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) {
         let deadline = self.world.now + RECOVERY_TIMEOUT;
-        let mut delay = None;
         while !condition(self) {
-            if self.world.now > deadline
-                && self.world.now
-                    > deadline + *delay.get_or_insert_with(|| self.find_mismatch_delay())
-            {
+            if self.world.now > deadline {
                 let replicas = self.replicas.iter().flat_map(ReplicaMachine::get_replica);
                 let replicas: Vec<_> = replicas.map(Replica::get_status).collect();
                 let servers: Vec<_> = self.servers.iter().map(ServerMachine::get_status).collect();
@@ -202,16 +199,6 @@ impl Cluster {
                 self.handle_next_event();
             }
         }
-    }
-
-    /// Returns the time that a server needs on top if it is behind with unrepaired damage. Its clock
-    /// may be slow.
-    fn find_mismatch_delay(&self) -> Duration {
-        let mut statuses = self.servers.iter().flat_map(ServerMachine::get_status);
-        let is_waiting = statuses.any(|status| {
-            status.checksum_failures > status.pages_repaired && status.applied < self.pages.saved
-        });
-        if is_waiting { MISMATCH_TIMEOUT * 3 / 2 } else { Duration::ZERO }
     }
 
     fn is_settled(&self) -> bool {
@@ -288,6 +275,9 @@ impl Cluster {
             if world.draw_bool(self.server_fault_probability) {
                 let index = world.random.usize(..self.servers.len());
                 self.servers[index].inject_random_fault(world);
+                if self.servers[index].has_wrong_bytes {
+                    self.reader.corrupt_server_indexes.insert(index);
+                }
             }
         }
     }
@@ -363,7 +353,7 @@ fn draw_config(random: &mut fastrand::Rng) -> ClusterConfig {
         start_position: Position([0, 1 << 40][random.usize(..2)]),
         shard_count: 6,
         max_apply_lag: ByteSize([16 << 10, 1 << 20][random.usize(..2)]),
-        history: Duration::from_millis(500),
+        history: Duration::from_millis([30, 500, 500, 5000][random.usize(..4)]),
         max_record_age: Duration::from_millis([300, 3000][random.usize(..2)]),
         policy: ["feedback", "feedback", "eager"][random.usize(..3)].to_owned(),
         position_wait_timeout: Duration::from_millis([100, 1000][random.usize(..2)]),

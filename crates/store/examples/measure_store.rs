@@ -183,7 +183,7 @@ impl Driver {
         };
         self.stage_start = Instant::now();
         self.store.prefetch_reads(requests.map(|request| request.page_id));
-        requests.into_iter().for_each(|request| self.store.start_read(request, take_reply));
+        requests.into_iter().for_each(|request| _ = self.store.start_read(request, take_reply));
         loop {
             while self.store.run_read_step(take_reply) {}
             self.finish_stage(Stage::Reads);

@@ -5,7 +5,7 @@
 //! arrival order it would fall on the most written pages, which are usually the most read.
 //!
 //! Invariant: every pending record is covered by a replay task, or by an entry of an age queue
-//! that is no newer than the record.
+//! that is no newer than the record, unless its page is suspended.
 
 use std::collections::VecDeque;
 
@@ -15,8 +15,12 @@ use crate::StorePolicy;
 use crate::catalog::{ActivePage, Catalog, Ordinal, PageTable, QueueState, Urgency};
 use crate::position_queue::PositionQueue;
 use crate::record::DEFAULT_CHAIN_LIMIT_NANOS;
+use crate::suspended_pages::SuspendedPages;
 
 const MAX_URGENCY: Urgency = 8;
+
+/// No urgent queue has this level, and no record raises it.
+const SUSPENDED_URGENCY: Urgency = MAX_URGENCY + 1;
 
 pub(crate) struct Backlog {
     chain_limit_nanos: Option<u32>,
@@ -34,6 +38,7 @@ pub(crate) struct Backlog {
     urgent_pages: [VecDeque<Ordinal>; MAX_URGENCY as usize],
     /// The pages without an image whose buffers have grown large, with their newest position then.
     pub filling_pages: VecDeque<(Position, Ordinal)>,
+    pub suspended_pages: SuspendedPages,
 }
 
 impl Backlog {
@@ -48,6 +53,7 @@ impl Backlog {
             was_last_page_retried: false,
             urgent_pages: Default::default(),
             filling_pages: VecDeque::new(),
+            suspended_pages: SuspendedPages::default(),
         }
     }
 
@@ -65,7 +71,8 @@ impl Backlog {
 
     pub fn get_memory_bytes(&self) -> usize {
         let queues = [&self.queued_pages, &self.blocked_pages, &self.retried_pages];
-        queues.into_iter().map(PositionQueue::get_memory_bytes).sum()
+        queues.into_iter().map(PositionQueue::get_memory_bytes).sum::<usize>()
+            + self.suspended_pages.get_memory_bytes()
     }
 
     /// Returns whether pages that fell due while their shard was loading may still wait.
@@ -119,9 +126,17 @@ impl Backlog {
     /// Removes the page's entry, because a task or a version covers all its records.
     #[inline]
     pub fn dequeue_page(&mut self, page: &mut ActivePage) {
-        if std::mem::take(&mut page.queue_state) == QueueState::Queued {
-            self.queued_pages.remove_entry(page.queue_handle);
+        match std::mem::take(&mut page.queue_state) {
+            QueueState::Queued => self.queued_pages.remove_entry(page.queue_handle),
+            QueueState::Suspended => page.urgency = 0,
+            _ => {}
         }
+    }
+
+    /// Takes the page out of every queue, until [`Self::dequeue_page`].
+    pub fn suspend_page(&mut self, page: &mut ActivePage) {
+        self.dequeue_page(page);
+        (page.queue_state, page.urgency) = (QueueState::Suspended, SUSPENDED_URGENCY);
     }
 
     /// Removes the oldest page if it has a record at or before `max_position`, or else a blocked one

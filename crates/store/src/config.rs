@@ -45,6 +45,8 @@ pub struct StoreConfig {
     /// bytes, but doubles the CPU time of an image. So it is off unless the disk's write rate is the
     /// limit. See `journal/design/store/fewer-disk-bytes.md`.
     pub compresses_images: bool,
+    /// Lowers the limit on the running replay tasks of each cause, so that a small test reaches it.
+    pub max_task_count: usize,
 }
 
 impl StoreConfig {
@@ -59,6 +61,7 @@ impl StoreConfig {
             segment_bytes: 2 << 20,
             spare_slot_fraction: 0.5,
             compresses_images: false,
+            max_task_count: usize::MAX,
         }
     }
 }

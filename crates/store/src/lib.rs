@@ -49,6 +49,7 @@ mod slot_owners;
 mod status;
 mod storage;
 mod store;
+mod suspended_pages;
 mod transfer;
 mod truncation;
 mod unreadable_sectors;

@@ -96,6 +96,19 @@ impl Plan {
         Some(plan)
     }
 
+    /// Like [`Self::new`] for the pending records after `start`, without the state there. The result
+    /// is [`Content::DAMAGED`] unless one of them initializes the page.
+    #[cold]
+    pub fn without_base(
+        catalog: &Catalog,
+        ordinal: Ordinal,
+        target: Position,
+        start: Position,
+    ) -> Option<Self> {
+        let plan = Self::new(catalog, ordinal, target, Some(start))?;
+        Some(Self { base: plan.base.or(Some(Content::DAMAGED)), ..plan })
+    }
+
     /// Returns whether the cached state is the page at `target`.
     #[inline]
     pub fn is_cache_hit(&self) -> bool {

@@ -27,6 +27,8 @@ pub struct StoreCounters {
     pub records_replayed: u64,
     /// Their cost.
     pub replayed_cost_nanos: u64,
+    /// The part of that cost which urgent tasks applied.
+    pub urgent_cost_nanos: u64,
     /// The cost of the records that reads applied.
     pub read_cost_nanos: u64,
     /// The page images that were written.
@@ -73,6 +75,8 @@ pub struct StoreUsage {
     pub pinned_memory_bytes: u64,
     /// The pages that have pending records.
     pub pending_page_count: u64,
+    /// About how many of those replay cannot load.
+    pub suspended_page_count: u64,
     /// The cost of the pending records.
     pub pending_cost_nanos: u64,
     /// The memory of pending records.

@@ -67,7 +67,7 @@ impl Store {
             ingest: Ingest::new(&pages),
             pages,
             reads: Reads::default(),
-            replay: Replay::new(manifest.applied),
+            replay: Replay::new(manifest.applied, config.max_task_count),
             maintenance: Maintenance::new(memory_limit, compactor),
             committer: Committer::new(manifest),
             received_origin: manifest.origin,
@@ -191,9 +191,14 @@ impl Store {
     /// more input only costs memory.
     pub fn can_ingest(&self) -> bool {
         let Catalog { buffers, arena, .. } = &self.pages.catalog;
-        self.pages.storage.io.has_room_for_writes()
+        self.has_room_for_writes()
             && buffers.get_used_bytes() < arena.get_limit_bytes()
             && !buffers.is_compaction_overdue(arena)
+    }
+
+    /// Returns whether the disk keeps up with the store's writes.
+    pub fn has_room_for_writes(&self) -> bool {
+        self.pages.storage.io.has_room_for_writes()
     }
 
     /// Returns whether the index has an entry for the page.
@@ -227,9 +232,10 @@ impl Store {
 /// Reads.
 impl Store {
     /// Starts a read. `reply` gets its one answer, now or in a later [`Self::run_read_step`].
-    pub fn start_read(&mut self, request: ReadRequest, reply: impl FnOnce(ReadReply<'_>)) {
+    /// Returns whether it waits for the replay of a chain, for which it holds no page in memory.
+    pub fn start_read(&mut self, request: ReadRequest, reply: impl FnOnce(ReadReply<'_>)) -> bool {
         let read = OpenRead { request, wait_cause: None, failure_count: 0 };
-        self.reads.start_read(&mut self.pages, &mut self.replay, read, reply);
+        self.reads.start_read(&mut self.pages, &mut self.replay, read, reply)
     }
 
     /// Does one step of a read that can continue. Returns whether there was one.
@@ -273,13 +279,13 @@ impl Store {
         crate::read::find_previous_interval_end(&self.pages, page_id, position)
     }
 
-    /// Takes a page whose stored data is damaged or unreadable. [`Self::install_page`] repairs it.
-    pub fn poll_damaged_page(&mut self) -> Option<PageId> {
+    /// Takes a page whose stored data is damaged or unreadable, with the oldest position at which it
+    /// has failed, or [`Position::MAX`] for its newest state. [`Self::install_page`] repairs it.
+    pub fn poll_damaged_page(&mut self) -> Option<(PageId, Position)> {
         self.pages.damage.poll_page()
     }
 
-    /// Keeps replay from replacing records of `page_ids` with a damage marker, which would outdate
-    /// their repair. That stops the applied position, so the next call must follow soon.
+    /// Keeps replay from advancing the damage markers of `page_ids`, which would outdate their repair.
     pub fn set_repairing_pages(&mut self, page_ids: BTreeSet<PageId>) {
         self.pages.damage.repairing_pages = page_ids;
     }
@@ -315,7 +321,7 @@ impl Store {
     }
 
     /// Installs the base of `interval`, which ends at `end`, if that replaces the replay of pending
-    /// records. Returns whether it did. Call it only while [`Self::can_ingest`].
+    /// records. Returns whether it did. Call it only while [`Self::has_room_for_writes`].
     pub fn install_requested_version(
         &mut self,
         request: &mut VersionRequest,
@@ -331,13 +337,13 @@ impl Store {
     }
 
     /// Retries the replay that read errors or checksum mismatches have suspended. Its records stay
-    /// pending meanwhile. Call it every 500 ms, since the calls also time the wait for a damage marker.
+    /// pending meanwhile, and do not hold the applied position back. Call it every 500 ms.
     pub fn resume_suspended_replay(&mut self) {
-        self.replay.resume_suspended_tasks(&mut self.pages);
+        self.pages.backlog.suspended_pages.start_tick();
     }
 
-    /// Returns the position up to which every record of the ready shards is in a version. The next
-    /// commit makes it the applied position.
+    /// Returns the position up to which every record of the ready shards is in a version, except
+    /// those of suspended pages. The next commit makes it the applied position.
     pub fn get_replayed_position(&self) -> Position {
         self.replay.get_replayed_position(&self.pages)
     }
@@ -439,7 +445,7 @@ impl Store {
     }
 
     /// Replaces a part of a page's history with `interval`, which ends at `position`. Call it only
-    /// while [`Self::can_ingest`]. In a ready shard this is a repair.
+    /// while [`Self::has_room_for_writes`]. In a ready shard this is a repair.
     ///
     /// Returns the position at which the interval for [`Self::prepend_interval`] must end, if one is
     /// needed. A repair keeps the page's own history up to that position.
@@ -542,6 +548,7 @@ impl Store {
             index_bytes: get_index_bytes(&self.pages),
             pinned_memory_bytes: self.maintenance.memory_limit.get_pinned_bytes(&self.pages),
             pending_page_count: totals.pending_count,
+            suspended_page_count: self.pages.backlog.suspended_pages.get_page_count() as u64,
             pending_cost_nanos: totals.pending_cost_nanos,
             record_memory_bytes: buffers.get_used_bytes() as u64,
             max_record_memory_bytes: arena.get_limit_bytes() as u64,

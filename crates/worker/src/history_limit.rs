@@ -1,11 +1,15 @@
 //! Shortens a copy's own history when that fills the memory, and saved log or a writer waits for it.
 //!
 //! The alternative is to refuse every read of a newer position, or every append, until the history
-//! expires. See `journal/bugs/store/bug-history-large-batch-exceeds-memory-limit.md`.
+//! expires. A writer can wait, so for it a copy drops only what the archive can serve now. See `journal/bugs/store/bug-history-large-batch-exceeds-memory-limit.md`.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use surgepage_format::Position;
+
 use crate::host::Host;
+use crate::output::{Call, PendingCall};
 use crate::state::SharedState;
 
 /// How long the leader's horizon has to free the memory first, and the interval of the later steps.
@@ -29,6 +33,7 @@ pub(crate) struct HistoryLimiter {
     /// `None` unless indexing or a writer waits for memory that only expiry can free.
     next_step_time: Option<Instant>,
     waiting_writer_deadline: Option<Instant>,
+    archive_call: Option<PendingCall<RangeInclusive<Position>>>,
 }
 
 impl HistoryLimiter {
@@ -38,19 +43,34 @@ impl HistoryLimiter {
             self.waiting_writer_deadline = Some(now + RESEND_TIMEOUT);
         }
         let has_waiting_writer = self.waiting_writer_deadline > Some(now);
-        let is_blocked = positions.applied == positions.received
-            && ((positions.received < state.log.saved && state.is_memory_exhausted(host))
-                || (has_waiting_writer && does_history_stop_writers(state, host)));
-        if !is_blocked {
+        let is_log_waiting = positions.received < state.log.saved && state.is_memory_full(host);
+        // Only a reply that has just arrived shows that the archive is reachable.
+        let archive_result = self.archive_call.as_ref().and_then(PendingCall::take_result);
+        self.archive_call.take_if(|_| archive_result.is_some());
+        if !(is_log_waiting || (has_waiting_writer && does_history_stop_writers(state, host))) {
             self.next_step_time = None;
             return;
         }
-        if now < *self.next_step_time.get_or_insert(now + FIRST_STEP_DELAY) {
+        // Replay may still free the memory.
+        if now < *self.next_step_time.get_or_insert(now + FIRST_STEP_DELAY)
+            || state.store.get_replayed_position() < positions.received
+        {
             return;
         }
+        let max_horizon = match archive_result {
+            _ if is_log_waiting => Position::MAX,
+            Some(Ok(range)) if *range.start() <= positions.horizon => *range.end(),
+            Some(_) => positions.horizon,
+            None => {
+                let start_call = || state.outbox.start_call(Call::FindRestorableRange);
+                self.archive_call.get_or_insert_with(start_call);
+                return;
+            }
+        };
         self.next_step_time = Some(now + STEP_INTERVAL);
         let step_bytes = MIN_STEP_BYTES.max(positions.received.bytes_since(positions.horizon) / 2);
-        state.store.advance_horizon(state.log.max_horizon.min(positions.horizon + step_bytes));
+        let max_horizon = max_horizon.min(state.log.max_horizon);
+        state.store.advance_horizon(max_horizon.min(positions.horizon + step_bytes));
         let horizon = state.store.get_positions().horizon;
         if horizon > positions.horizon {
             tracing::warn!(

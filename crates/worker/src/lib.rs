@@ -9,6 +9,7 @@
 //! that they need no copy: [`ReplySink`] for replies, and [`Host`] for the disk queue and the clock.
 
 mod assignment;
+mod chain_speed;
 mod commits;
 mod disk_latency;
 mod disk_space;

@@ -74,6 +74,8 @@ pub enum Call {
     /// Asks for the positions of this cluster's log that a load from the archive can start at, for
     /// [`CallReply::ArchiveRange`].
     FindArchiveRange,
+    /// Like [`Self::FindArchiveRange`], but fails unless every shard can be read in that range.
+    FindRestorableRange,
     /// Reads every page of `shard` from `peer`, for [`CallReply::Done`] if all are intact.
     VerifyPeerShard { peer: WorkerId, shard: ShardId },
     /// Reads every page of the shards at the end of the archive, for [`CallReply::Done`].

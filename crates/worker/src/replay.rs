@@ -12,6 +12,7 @@ use surgepage_protocol::control::progress::ResourceLimit;
 use surgepage_protocol::control::statistics::{READ_LATENCY_TARGET, ReplayStatistics};
 use surgepage_store::Store;
 
+use crate::chain_speed::ChainSpeed;
 use crate::host::Host;
 use crate::hot_pages::HotPageTracker;
 use crate::reads::ReadQueue;
@@ -29,6 +30,7 @@ pub(crate) struct ReplayDriver {
     /// Its times and counts are current. [`Self::update_sample`] fills in the rest.
     sample: WorkerSample,
     hot_page_tracker: HotPageTracker,
+    chain_speed: ChainSpeed,
 }
 
 impl ReplayDriver {
@@ -42,6 +44,7 @@ impl ReplayDriver {
             start: now,
             sample: WorkerSample::default(),
             hot_page_tracker: HotPageTracker::new(now),
+            chain_speed: ChainSpeed::new(),
         })
     }
 
@@ -155,6 +158,8 @@ impl ReplayDriver {
         now: Instant,
     ) {
         let sample = self.sample;
+        let urgent_cost_nanos = state.store.get_counters().urgent_cost_nanos;
+        self.chain_speed.add_sample(now, urgent_cost_nanos, sample.overdue_replay_time);
         self.controller.set_overrides(state.log.progress.overrides);
         let (controller, backlog) =
             (&mut self.controller, state.store.sample_backlog(BACKLOG_POINT_COUNT));
@@ -173,7 +178,9 @@ impl ReplayDriver {
     }
 
     pub fn compute_limits(&self) -> Vec<ResourceLimit> {
-        self.controller.compute_limits(&self.sample)
+        let overdue_replay_time =
+            self.chain_speed.estimate_wait_time(self.sample.overdue_replay_time);
+        self.controller.compute_limits(&WorkerSample { overdue_replay_time, ..self.sample })
     }
 
     /// Returns the position past which `store` must not index the log.

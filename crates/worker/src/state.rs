@@ -17,6 +17,7 @@ use crate::host::Host;
 use crate::log_state::LogState;
 use crate::output::Outbox;
 use crate::readiness::Readiness;
+use crate::transfer::MismatchTimer;
 
 /// Below this memory usage a store is not why the process is full, and its leases do not end.
 const MIN_EXHAUSTED_MEMORY_USAGE: f64 = 0.7;
@@ -35,6 +36,7 @@ pub(crate) struct SharedState {
     pub expects_peer_versions: bool,
     pub commits: CommitPacer,
     pub disk_space: DiskSpaceMonitor,
+    pub peer_mismatches: MismatchTimer,
     pub outbox: Outbox,
 }
 
@@ -79,6 +81,13 @@ impl SharedState {
     /// Returns whether the store must not grow, because the process is at `memory_limit`.
     pub fn is_memory_exhausted(&self, host: &dyn Host) -> bool {
         self.store.compute_memory_usage() >= MIN_EXHAUSTED_MEMORY_USAGE && !host.has_spare_memory()
+    }
+
+    /// Returns whether indexing must wait for replay or expiry to free memory. Past the store's share,
+    /// a worker in sync has stopped the writers, and takes what they had saved until the process is full.
+    pub fn is_memory_full(&self, host: &dyn Host) -> bool {
+        self.is_memory_exhausted(host)
+            || (!self.log.progress.is_in_sync && self.store.compute_memory_usage() >= 1.0)
     }
 
     /// Returns the store's headroom, less what the rest of the process has taken of it.

@@ -126,9 +126,16 @@ impl<H: Host> StoreIo<H> {
         let (worker, file) = (self.worker_index, request.file.get_name());
         match (request.kind, error.kind()) {
             (IoKind::Read, _) => {
-                tracing::warn!(worker, file, request.offset, %error, "a disk read failed");
+                let now = self.host.read_clock();
+                if self
+                    .last_read_failure
+                    .as_ref()
+                    .is_none_or(|(time, _)| now - *time >= READ_RETRY_INTERVAL)
+                {
+                    tracing::warn!(worker, file, request.offset, %error, "a disk read failed");
+                    self.last_read_failure = Some((now, error));
+                }
                 store.complete_io(request.tag, request.buffer, false);
-                self.last_read_failure = Some((self.host.read_clock(), error));
             }
             (IoKind::Write, ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
                 if self.refused_writes.is_empty()

@@ -41,7 +41,13 @@ impl Read<'_> {
         slots: &mut [PageSlot],
         failure: RoundFailure,
     ) -> Result<(), RoundFailure> {
-        if !failure.error.as_ref().is_some_and(|error| self.client.should_read_archive(error)) {
+        // The corrupt copy's error hides that of the other, which may only lack the position.
+        let has_no_intact_copy = failure.is_retryable
+            && matches!(failure.error, Some(ClientError::Service(ServiceError::Corrupt { .. })))
+            && !self.client.shared.config.no_archive;
+        if !has_no_intact_copy
+            && !failure.error.as_ref().is_some_and(|error| self.client.should_read_archive(error))
+        {
             return Err(failure);
         }
         self.has_read_archive.store(true, Relaxed);

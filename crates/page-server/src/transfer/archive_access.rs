@@ -62,6 +62,20 @@ pub(super) async fn find_archive_range(
     Ok(oldest..=find_verified_end(server, archive).await?)
 }
 
+/// Returns the positions of this cluster's log at which the archive has every shard.
+pub(super) async fn find_restorable_range(
+    server: &Server,
+) -> Result<RangeInclusive<Position>, TransferError> {
+    let archive = report_stall(server, Archive::open(&server.config)).await?;
+    let end = find_verified_end(server, &archive).await?;
+    // Retention keeps the history from the horizon on, but a new archive never had it.
+    let oldest = match archive.get_first_archived() {
+        Some(_) => archive.find_restorable_range().await?.oldest,
+        None => Some(Position::default()),
+    };
+    Ok(oldest.ok_or_else(|| ServiceError::unavailable("a shard has no snapshot yet"))?..=end)
+}
+
 pub(super) async fn wait_until_archived(
     server: &Server,
     archive: &Archive,

@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::TransferError;
-use super::archive_access::{find_archive_range, open_archive};
+use super::archive_access::{find_archive_range, find_restorable_range, open_archive};
 use super::page_reconstruction::reconstruct_pages;
 use super::peer::Peer;
 use super::reconstruction::ReconstructionHandle;
@@ -107,6 +107,9 @@ impl CallRunner {
             Call::FindArchiveRange => CallReply::ArchiveRange(
                 find_archive_range(server, &open_archive(server).await?).await?,
             ),
+            Call::FindRestorableRange => {
+                CallReply::ArchiveRange(find_restorable_range(server).await?)
+            }
             Call::VerifyPeerShard { peer, shard } => CallReply::Done(
                 self.call_peer(peer, async |peer| verify_peer_shard(client, peer, shard).await)
                     .await?,

@@ -1,7 +1,8 @@
 //! Writes snapshots of a worker's shards to the archive, with background reads of that worker.
 //!
 //! A snapshot only shortens a rebuild, since the archived log holds every record. So it is due only
-//! once the log since the last one is as large as the database, and it yields to all other work.
+//! once the log since the last one is as large as the database, and it yields to all other work
+//! until it is overdue. Retention needs it, so a lasting overload must not postpone it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,8 +39,19 @@ const MIN_BYTES_PER_SECOND: f64 = 4e6;
 /// A shard's first copy takes its snapshots. Another copy does so after this many intervals.
 const STANDBY_INTERVAL_COUNT: u64 = 3;
 
+/// A snapshot is overdue once it has been due for one in this many parts of an interval.
+const GRACE_PERIODS_PER_INTERVAL: u64 = 4;
+
 /// How long another copy leaves the first snapshot of a new archive to the first copy.
 const STANDBY_DELAY: Duration = Duration::from_secs(15);
+
+/// A shard that needs a snapshot.
+#[derive(Clone, Copy)]
+struct DueShard {
+    shard: ShardId,
+    /// From this received position on, the snapshot no longer waits for replay.
+    deadline: Position,
+}
 
 struct Snapshotter {
     server: Arc<Server>,
@@ -114,8 +126,8 @@ impl Snapshotter {
         // An earlier process or another copy may have written newer snapshots.
         let archive = open_archive(&self.server).await?;
         self.adopt_archive(&archive);
-        self.replay_starts
-            .extend(archive.find_replay_starts(&ShardSet(shards.into_iter().collect())).await?);
+        let shards = ShardSet(shards.into_iter().map(|due| due.shard).collect());
+        self.replay_starts.extend(archive.find_replay_starts(&shards).await?);
         let shards = self.list_due_shards(&map).await;
         self.write_snapshots(&archive, &map, shards).await
     }
@@ -159,7 +171,11 @@ impl Snapshotter {
         if status.is_serving && status.ready_shard_count > 0 && may_have_snapshot {
             let archive = open_archive(&self.server).await?;
             let unverified_shards = archive.list_unverified_shards(&shards).await?;
-            self.write_snapshots(&archive, map, unverified_shards).await?;
+            // This pass precedes the regular ones, so it must not wait without a limit either.
+            let deadline = status.received + self.min_distance_bytes;
+            let due_shards =
+                unverified_shards.into_iter().map(|shard| DueShard { shard, deadline });
+            self.write_snapshots(&archive, map, due_shards.collect()).await?;
             self.verified_shards.extend(shards.0);
         }
         Ok(())
@@ -169,7 +185,7 @@ impl Snapshotter {
         &mut self,
         archive: &Archive,
         map: &ShardMap,
-        shards: Vec<ShardId>,
+        shards: Vec<DueShard>,
     ) -> Result<(), TransferError> {
         let mut shards = shards.into_iter().peekable();
         let first_copies =
@@ -181,9 +197,9 @@ impl Snapshotter {
             let mut writer = SnapshotWriter::new(archive.clone(), start);
             let mut written_shards = Vec::new();
             let write_shards = async {
-                while let Some(shard) = shards.next_if(|_| !writer.is_full()) {
-                    self.write_shard(&mut writer, shard, log_share).await?;
-                    written_shards.push(shard);
+                while let Some(due) = shards.next_if(|_| !writer.is_full()) {
+                    self.write_shard(&mut writer, due, log_share).await?;
+                    written_shards.push(due.shard);
                 }
                 let end = self.worker.get_received_position().await;
                 tracing::info!(worker = self.worker.id.index, %end, "a snapshot waits for the archived log");
@@ -209,7 +225,7 @@ impl Snapshotter {
     }
 
     /// Returns the shards that need a snapshot, the one with the oldest snapshot first.
-    async fn list_due_shards(&self, map: &ShardMap) -> Vec<ShardId> {
+    async fn list_due_shards(&self, map: &ShardMap) -> Vec<DueShard> {
         let status = self.worker.get_status().await;
         if !status.is_serving
             || status.defers_to_archive
@@ -241,17 +257,22 @@ impl Snapshotter {
                 _ => is_unrestorable && self.adoption_time.elapsed() >= STANDBY_DELAY,
             };
             if is_urgent || distance_bytes / interval_bytes >= interval_count {
-                due_shards.push((replay_start, shard));
+                let max_distance_bytes = interval_bytes
+                    .saturating_mul(interval_count)
+                    .saturating_add(interval_bytes / GRACE_PERIODS_PER_INTERVAL);
+                let deadline = Position(start.0.saturating_add(max_distance_bytes));
+                let deadline = if is_unrestorable { start } else { deadline };
+                due_shards.push((replay_start, DueShard { shard, deadline }));
             }
         }
-        due_shards.sort();
-        due_shards.into_iter().map(|(_, shard)| shard).collect()
+        due_shards.sort_by_key(|(replay_start, _)| *replay_start);
+        due_shards.into_iter().map(|(_, due)| due).collect()
     }
 
     async fn write_shard(
         &self,
         writer: &mut SnapshotWriter,
-        shard: ShardId,
+        DueShard { shard, deadline }: DueShard,
         log_share: f64,
     ) -> Result<(), TransferError> {
         let mut listing = PageListing::default();
@@ -260,6 +281,11 @@ impl Snapshotter {
             writer.write_pages(shard, position, &[]).await?;
             for page_ids in listing.add_part(list).chunks(PAGES_PER_READ) {
                 self.wait_for_budget(page_ids.len(), log_share).await;
+                while !self.worker.can_run_snapshot().await
+                    && self.worker.get_received_position().await < deadline
+                {
+                    sleep(10 * PACING_INTERVAL).await;
+                }
                 let SnapshotPages { position, pages } =
                     self.worker.read_snapshot_pages(page_ids).await?;
                 let pages: Vec<_> = pages
@@ -285,9 +311,6 @@ impl Snapshotter {
                 < byte_count as f64
         {
             sleep(delay.min(PACING_INTERVAL)).await;
-        }
-        while !self.worker.can_run_snapshot().await {
-            sleep(10 * PACING_INTERVAL).await;
         }
     }
 }

@@ -47,13 +47,23 @@ pub struct CallRunner {
     reconstructed_range: RangeInclusive<Position>,
     /// That of the last leader status.
     last_saved: Position,
+    pub is_archive_reachable: bool,
 }
 
 impl CallRunner {
     pub fn new(address: Address) -> Self {
         let (calls, leader, report_token, report_reply, last_saved) = Default::default();
         let reconstructed_range = Position(0)..=Position(0);
-        Self { address, calls, leader, report_token, report_reply, reconstructed_range, last_saved }
+        Self {
+            address,
+            calls,
+            leader,
+            report_token,
+            report_reply,
+            reconstructed_range,
+            last_saved,
+            is_archive_reachable: true,
+        }
     }
 
     pub fn start_call(&mut self, id: CallId, call: Call, world: &mut World) {
@@ -192,7 +202,8 @@ impl CallRunner {
                 let pages = pages.collect();
                 CallReply::ReconstructedPages(ReconstructedPages { end: *range.end(), pages })
             }
-            Call::FindArchiveRange => {
+            Call::FindRestorableRange if !self.is_archive_reachable => return None,
+            Call::FindArchiveRange | Call::FindRestorableRange => {
                 CallReply::ArchiveRange(Position(0)..=environment.log.archived)
             }
             Call::StartReconstruction { range, .. } if *range.end() > environment.log.archived => {

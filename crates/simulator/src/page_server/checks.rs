@@ -8,6 +8,7 @@ use surgepage_protocol::shard::{ShardId, ShardMap};
 use surgepage_protocol::{Epoch, WorkerId};
 use surgepage_store::{ShardState, Store};
 
+use super::history_checks::HistoryChecker;
 use super::model::PageModel;
 use crate::environment::Environment;
 use crate::log::writer::{BLOCK_COUNT, FILE_COUNT};
@@ -25,10 +26,7 @@ pub struct WorkerChecker {
     pub has_unchecked_shards: bool,
     /// The epoch of the last progress reply to its current process.
     pub reply_epoch: Option<Epoch>,
-    /// Whether its store had under a quarter of its memory free after the last turn.
-    was_memory_low: bool,
-    /// Its highest horizon in that state. With an archive, it may then drop history for a writer.
-    low_memory_horizon: Position,
+    pub history: HistoryChecker,
 }
 
 impl WorkerChecker {
@@ -82,11 +80,9 @@ impl WorkerChecker {
             self.has_unchecked_shards |= !self.loaded_shards.is_subset(&previous_shards);
         }
         let horizon = log.get_highest_horizon().max(world.config.start_position);
-        if report.oldest_readable > horizon {
-            world.count_occurrence("history dropped for a writer");
-        }
+        // A copy from a peer has only the history that the peer has kept.
         assert!(
-            report.oldest_readable <= horizon.max(self.low_memory_horizon),
+            report.oldest_readable <= horizon.max(pages.dropped_horizon.get()),
             "{} has no history before {}, but the horizon is {horizon}",
             self.id,
             report.oldest_readable
@@ -114,12 +110,6 @@ impl WorkerChecker {
         let positions = store.get_positions();
         self.checkpointed = self.checkpointed.max(positions.checkpointed);
         self.applied = self.applied.max(positions.applied);
-        let is_memory_low =
-            store.compute_memory_headroom().free_bytes < store.get_memory_limit_bytes() / 4;
-        let was_memory_low = std::mem::replace(&mut self.was_memory_low, is_memory_low);
-        if (was_memory_low || is_memory_low) && !world.config.no_archive {
-            self.low_memory_horizon = self.low_memory_horizon.max(positions.horizon);
-        }
         if previous_received.is_none_or(|previous| previous == positions.received) {
             return;
         }
@@ -129,6 +119,9 @@ impl WorkerChecker {
             "P4: {} has indexed up to a lag of {lag_bytes}",
             self.id
         );
+        if store.get_usage().suspended_page_count > 0 {
+            world.count_occurrence("indexing beside suspended pages");
+        }
         if store.has_deferred_records() {
             world.count_occurrence("loading shard behind the applied position");
         }

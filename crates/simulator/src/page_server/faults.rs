@@ -1,7 +1,7 @@
 //! The faults of page servers.
 //!
-//! Any number of page servers may crash, lose power, pause, run out of resources or be cut off at
-//! once. Only server 0 loses synced data, since the cluster has two copies.
+//! Any number of page servers may crash, lose power, pause, run out of resources, be cut off or
+//! read wrong bytes at once. Only server 0 loses synced data, since the cluster has two copies.
 
 use crate::world::World;
 
@@ -15,10 +15,14 @@ pub enum Fault {
     MemoryPressure,
     SlowCpu,
     Partition,
+    ArchiveOutage,
+    WrongBytes,
     Wipe,
     Rollback,
     BitRot,
     FailingReads,
+    /// They stay unreadable for the rest of the run.
+    BadSectors,
 }
 
 /// The worst that can happen to a server's synced data.
@@ -30,7 +34,7 @@ pub enum DataRisk {
 }
 
 /// Each fault with its counter's name and its risk.
-const FAULTS: [(Fault, &str, DataRisk); 12] = [
+const FAULTS: [(Fault, &str, DataRisk); 15] = [
     (Fault::Crash, "page server fault: crash", DataRisk::None),
     (Fault::PowerLoss, "page server fault: power loss", DataRisk::None),
     (Fault::Pause, "page server fault: pause", DataRisk::None),
@@ -39,10 +43,13 @@ const FAULTS: [(Fault, &str, DataRisk); 12] = [
     (Fault::MemoryPressure, "page server fault: memory pressure", DataRisk::None),
     (Fault::SlowCpu, "page server fault: slow CPU", DataRisk::None),
     (Fault::Partition, "page server fault: partition", DataRisk::None),
+    (Fault::ArchiveOutage, "page server fault: archive outage", DataRisk::None),
+    (Fault::WrongBytes, "page server fault: wrong bytes", DataRisk::None),
     (Fault::Wipe, "page server fault: wipe", DataRisk::Loss),
     (Fault::Rollback, "page server fault: rollback", DataRisk::Loss),
     (Fault::BitRot, "page server fault: bit rot", DataRisk::Damage),
     (Fault::FailingReads, "page server fault: failing reads", DataRisk::Damage),
+    (Fault::BadSectors, "page server fault: bad sectors", DataRisk::Damage),
 ];
 
 impl DataRisk {

@@ -30,7 +30,7 @@ pub struct ServerFiles {
 }
 
 /// The time at which each resource fault ends.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct ResourceFaults {
     pub stalled_disk: Duration,
     pub failing_reads: Duration,
@@ -38,6 +38,28 @@ pub struct ResourceFaults {
     /// Other memory of the process leaves none for the cache and for pending records.
     pub memory_pressure: Duration,
     pub slow_cpu: Duration,
+    pub archive_outage: Duration,
+    pub wrong_bytes: Duration,
+    /// The byte ranges that fail every read. This fault has no end.
+    pub bad_sectors: Vec<(StoreFile, Range<u64>)>,
+    /// Whether the memory is under pressure for the whole run.
+    pub has_minimal_memory: bool,
+}
+
+impl ResourceFaults {
+    /// Returns when the faults that have an end are over.
+    pub fn get_end_time(&self) -> Duration {
+        let disk_ends = [self.stalled_disk, self.failing_reads, self.full_disk, self.wrong_bytes];
+        let other_ends = [self.memory_pressure, self.slow_cpu, self.archive_outage];
+        disk_ends.into_iter().chain(other_ends).fold(Duration::ZERO, Duration::max)
+    }
+
+    fn has_bad_sector(&self, request: &IoRequest) -> bool {
+        let end = request.offset + request.buffer.len() as u64;
+        (self.bad_sectors.iter()).any(|(file, range)| {
+            *file == request.file && range.start < end && request.offset < range.end
+        })
+    }
 }
 
 pub struct SimulatedHost {
@@ -50,6 +72,7 @@ pub struct SimulatedHost {
     is_disk_full: bool,
     has_memory_pressure: bool,
     is_cpu_slow: bool,
+    pub is_archive_reachable: bool,
 }
 
 impl SimulatedHost {
@@ -65,6 +88,7 @@ impl SimulatedHost {
             is_disk_full,
             has_memory_pressure,
             is_cpu_slow: false,
+            is_archive_reachable: true,
         }
     }
 
@@ -76,7 +100,8 @@ impl SimulatedHost {
     /// Applies `faults`, and completes some of the disk's requests in a random order.
     pub fn advance_hardware(&mut self, faults: &ResourceFaults, world: &mut World) {
         self.is_disk_full = world.now < faults.full_disk;
-        self.has_memory_pressure = world.now < faults.memory_pressure;
+        self.has_memory_pressure = world.now < faults.memory_pressure || faults.has_minimal_memory;
+        self.is_archive_reachable = world.now >= faults.archive_outage;
         self.is_cpu_slow = world.now < faults.slow_cpu;
         while self.is_disk_busy(faults, world) && world.draw_bool(0.9) {
             let index = world.random.usize(..self.unfinished_requests.len());
@@ -88,6 +113,15 @@ impl SimulatedHost {
                 IoKind::Read if world.now < faults.failing_reads && world.draw_bool(0.8) => {
                     world.count_occurrence("failed disk read");
                     Err(io::Error::other("simulated failure"))
+                }
+                IoKind::Read if faults.has_bad_sector(&request) => {
+                    world.count_occurrence("read of a bad sector");
+                    Err(io::Error::other("simulated bad sector"))
+                }
+                IoKind::Read if world.now < faults.wrong_bytes => {
+                    world.count_occurrence("read of wrong bytes");
+                    request.buffer.fill(0xee);
+                    Ok(())
                 }
                 IoKind::Write if self.is_disk_full => {
                     world.count_occurrence("write to a full disk");

@@ -9,7 +9,7 @@ use surgepage_log::{Reply, RequestToken};
 use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ServerId, WorkerId};
-use surgepage_store::{OpenError, StoreConfig, StoreFile};
+use surgepage_store::{BLOCK_BYTES, OpenError, StoreConfig, StoreFile};
 use surgepage_worker::{INDEX_STEP_BYTES, OpenedStore, Worker, WorkerSettings, recover_lineage};
 
 use super::checks::WorkerChecker;
@@ -24,6 +24,8 @@ pub struct ServerMachine {
     pub id: WorkerId,
     index: usize,
     pub data_risk: DataRisk,
+    /// Whether its disk has returned wrong bytes or may do so, for which it refuses reads as corrupt.
+    pub has_wrong_bytes: bool,
     pub checker: WorkerChecker,
     /// Until then the process is paused or down.
     stopped_until: Duration,
@@ -49,13 +51,21 @@ impl ServerMachine {
             id,
             index,
             data_risk: DataRisk::draw_for_server(index, random),
+            has_wrong_bytes: false,
             checker: WorkerChecker::new(id, config.start_position),
             stopped_until: Duration::ZERO,
-            store_config: StoreConfig { segment_bytes: 128 << 10, ..store_config },
+            store_config: StoreConfig {
+                segment_bytes: 128 << 10,
+                max_task_count: [1, 2, 8, usize::MAX][random.usize(..4)],
+                ..store_config
+            },
             format: Arc::new(CostlyFormat { cost_nanos: [0, 20_000, 100_000][random.usize(..3)] }),
             files: Rc::default(),
             backup: ServerFiles::default(),
-            resource_faults: ResourceFaults::default(),
+            resource_faults: ResourceFaults {
+                has_minimal_memory: random.u8(..4) == 0,
+                ..Default::default()
+            },
             process: None,
             clock_rate: 0.7 + 0.6 * random.f64(),
             max_disk_micros: [200, 2_000, 10_000][random.usize(..3)],
@@ -80,6 +90,20 @@ impl ServerMachine {
             Fault::MemoryPressure => self.resource_faults.memory_pressure = end_time,
             Fault::SlowCpu => self.resource_faults.slow_cpu = world.now + 4 * duration,
             Fault::FailingReads => self.resource_faults.failing_reads = end_time,
+            Fault::ArchiveOutage => self.resource_faults.archive_outage = world.now + 4 * duration,
+            Fault::WrongBytes => {
+                (self.resource_faults.wrong_bytes, self.has_wrong_bytes) = (end_time, true)
+            }
+            Fault::BadSectors => {
+                let file = [StoreFile::Images, StoreFile::Runs][world.random.usize(..2)];
+                let block_count = files.store.get_file_bytes(file) / BLOCK_BYTES as u64;
+                let first_block = world.random.u64(..=block_count);
+                let end_block = block_count.min(first_block + [1, 8, 64][world.random.usize(..3)]);
+                let [start, end] = [first_block, end_block].map(|block| block * BLOCK_BYTES as u64);
+                self.resource_faults
+                    .bad_sectors
+                    .extend((start < end).then_some((file, start..end)));
+            }
             Fault::Partition => {
                 let (is_incoming, probability) =
                     (world.random.bool(), [0.5, 1.0][world.random.usize(..2)]);
@@ -117,11 +141,7 @@ impl ServerMachine {
     }
 
     pub fn is_free_of_faults(&self, world: &World) -> bool {
-        let ResourceFaults { stalled_disk, failing_reads, full_disk, memory_pressure, slow_cpu } =
-            self.resource_faults;
-        [self.stopped_until, stalled_disk, failing_reads, full_disk, memory_pressure, slow_cpu]
-            .iter()
-            .all(|end| world.now >= *end)
+        world.now >= self.stopped_until.max(self.resource_faults.get_end_time())
     }
 
     pub fn get_status(&self) -> Option<WorkerStatus> {
@@ -218,6 +238,7 @@ impl ServerMachine {
         let host =
             SimulatedHost::new(self.files.clone(), world.read_clock(self.clock_rate), step_time);
         self.checker.reply_epoch = None;
+        self.checker.history.handle_start(&opened.store);
         Process::new(self.id, Worker::new(settings, opened, host).expect("the policy is valid"))
     }
 

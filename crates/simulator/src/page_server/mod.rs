@@ -5,6 +5,7 @@ mod checks;
 mod clients;
 pub mod faults;
 mod format;
+mod history_checks;
 mod host;
 mod log_sources;
 pub mod machine;

@@ -1,5 +1,6 @@
 //! Every version of every page, from applying the saved log in order.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use surgepage_format::native::NativeFormat;
@@ -28,6 +29,8 @@ pub struct PageModel {
     pages: BTreeMap<PageId, PageHistory>,
     /// The end of the saved log.
     pub saved: Position,
+    /// The highest position to which a worker has rightly dropped history for lack of memory.
+    pub dropped_horizon: Cell<Position>,
     pub lost_epoch: Option<Box<LostEpoch>>,
 }
 

@@ -65,6 +65,12 @@ impl Process {
         let start = self.worker.get_host_mut().clock.get();
         let mut has_worked =
             self.worker.run_turn(start).expect("only reads and writes to a full disk fail");
+        checker.history.check_turn(
+            &mut self.worker,
+            start,
+            previous_received.is_some(),
+            environment,
+        );
         checker.check_turn(self.worker.get_store(), previous_received, environment);
         while let Some(output) = self.worker.poll_output() {
             match output {
@@ -93,11 +99,13 @@ impl Process {
         environment: &mut Environment,
     ) {
         let worker = &mut self.worker;
+        self.calls.is_archive_reachable = worker.get_host_mut().is_archive_reachable;
         while let Some((id, result)) =
             self.calls.take_result(&mut self.files.borrow_mut(), environment)
         {
             if let Ok(CallReply::Progress(reply)) = &result {
                 checker.reply_epoch = Some(reply.epoch);
+                checker.history.handle_progress_reply(reply, now);
             }
             worker.handle_call_result(now, id, result);
         }

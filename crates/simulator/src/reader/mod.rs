@@ -3,6 +3,7 @@
 
 mod channels;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -45,8 +46,8 @@ struct Read {
 pub struct SimulatedReader {
     /// The kind of random reads that it starts, if any.
     pub load: Option<Expectation>,
-    /// The server whose disk may damage data.
-    damaged_server_index: Option<usize>,
+    /// The servers whose disks may damage data, or have returned wrong bytes.
+    pub corrupt_server_indexes: BTreeSet<usize>,
     channels: Channels,
     hedge_policy: HedgePolicy,
     map: Arc<ShardMap>,
@@ -60,7 +61,8 @@ impl SimulatedReader {
         let (load, channels) =
             (Some(Expectation::RightAnswer), Channels::new(world.config.page_servers.len()));
         let (hedge_policy, map, reads, next_read_time) = Default::default();
-        Self { load, damaged_server_index, channels, hedge_policy, map, reads, next_read_time }
+        let corrupt_server_indexes = damaged_server_index.into_iter().collect();
+        Self { load, corrupt_server_indexes, channels, hedge_policy, map, reads, next_read_time }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -253,7 +255,9 @@ impl SimulatedReader {
                 }
                 ServiceError::WrongServer { .. } => "refusal: wrong server",
                 ServiceError::Unavailable { .. } => "refusal: unavailable",
-                ServiceError::Corrupt { .. } if self.damaged_server_index == Some(server_index) => {
+                ServiceError::Corrupt { .. }
+                    if self.corrupt_server_indexes.contains(&server_index) =>
+                {
                     "refusal: damaged"
                 }
                 error => panic!(

@@ -30,6 +30,8 @@ pub(crate) enum QueueState {
     Blocked,
     /// The page was packed, and its entry is still in the queue of such pages.
     Unpacked,
+    /// The page is among the [`crate::suspended_pages::SuspendedPages`].
+    Suspended,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -95,6 +97,11 @@ impl ActivePage {
     #[inline]
     pub fn has_pending_records(&self) -> bool {
         self.newest > self.latest.position
+    }
+
+    #[inline]
+    pub fn is_suspended(&self) -> bool {
+        self.queue_state == QueueState::Suspended
     }
 
     #[inline]

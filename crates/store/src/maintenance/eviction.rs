@@ -27,14 +27,14 @@ const EVICTED_BYTES_PER_STEP: usize = 128 << 10;
 
 pub(crate) struct Evictor {
     next_ordinal: Ordinal,
-    /// The pages that the sweep has passed since the buffers last changed in size.
+    /// The pages that the sweep has passed since the buffers last changed in size, or a task ended.
     skipped_count: u32,
-    previous_used_bytes: usize,
+    previous_state: (usize, u64),
 }
 
 impl Evictor {
     pub fn new() -> Self {
-        Self { next_ordinal: 0, skipped_count: 0, previous_used_bytes: 0 }
+        Self { next_ordinal: 0, skipped_count: 0, previous_state: (0, 0) }
     }
 
     /// Returns whether there was work.
@@ -47,8 +47,8 @@ impl Evictor {
 
     fn sweep_pages(&mut self, pages: &mut Pages, replay: &mut Replay) -> bool {
         let page_count = pages.catalog.table.get_stripe_count() * STRIPE_PAGES;
-        let used_bytes = pages.catalog.buffers.get_used_bytes();
-        if std::mem::replace(&mut self.previous_used_bytes, used_bytes) != used_bytes {
+        let state = (pages.catalog.buffers.get_used_bytes(), replay.ended_task_count);
+        if std::mem::replace(&mut self.previous_state, state) != state {
             self.skipped_count = 0;
         }
         // After a whole pass without an effect, the large buffers all wait for their tasks.
@@ -99,6 +99,7 @@ impl Evictor {
             || runs.len() >= MAX_SPILLED_RUNS
             || pending_bytes >= min_bytes)
             && pages.can_replay(page.ordinal)
+            && !page.is_suspended()
     }
 }
 

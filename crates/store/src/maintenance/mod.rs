@@ -59,7 +59,8 @@ impl Maintenance {
         // A staged history must not fall behind its page.
         let may_compact = policy.allows_compaction || !pages.catalog.staged_positions.is_empty();
         has_worked
-            | (policy.allows_unbudgeted_replay && self.evictor.run_step(pages, replay))
+            | (policy.allows_unbudgeted_replay
+                && (self.evictor.run_step(pages, replay) | replay.run_retry_step(pages)))
             | truncation_sweep::run_step(&mut self.truncation_sweep, pages, &self.memory_limit)
             | self.continue_range_drop(pages)
             | shard_sweep::run_step(pages)

@@ -31,9 +31,14 @@ use crate::storage::{IoPriority, Load, LoadOwner, POOLED_RECORD_BYTES, ReadId, S
 /// While running reads hold more records than this, a read of a page with records waits.
 const MAX_RECORD_BYTES: usize = 2 << 20;
 
+/// Replay releases any number of reads at once. This many of them load their pages at a time.
+const MAX_RELEASED_READ_COUNT: usize = 128;
+
 #[derive(Default)]
 pub(crate) struct Reads {
     running_reads: SlotMap<ReadId, (OpenRead, Reconstruction)>,
+    /// How many of them have waited for [`WaitCause::Chain`].
+    released_count: usize,
     runnable_ids: VecDeque<ReadId>,
     /// The reads that wait for others to free their records.
     deferred_reads: VecDeque<OpenRead>,
@@ -44,7 +49,8 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    /// Accepts or refuses `read`. `reply` is called only if the answer needs no wait.
+    /// Accepts or refuses `read`. `reply` is called only if the answer needs no wait. Returns whether
+    /// the read waits for the replay of a chain.
     #[inline]
     pub fn start_read(
         &mut self,
@@ -52,11 +58,13 @@ impl Reads {
         replay: &mut Replay,
         read: OpenRead,
         reply: impl FnOnce(ReadReply<'_>),
-    ) {
+    ) -> bool {
+        let earlier_count = replay.total_waiting_read_count;
         match check_readable(pages, pages.get_shard(read.request.page_id), read.request.position) {
             Ok(()) => self.plan_read(pages, replay, read, reply),
             Err(error) => reply(read.build_reply(Err(error))),
         }
+        replay.total_waiting_read_count != earlier_count
     }
 
     /// Continues a read whose wait has kept its position retained. Its shard may have left.
@@ -120,7 +128,14 @@ impl Reads {
         plan.isolates_loads = read.failure_count > 0;
         let needs_replay = is_behind_long_chain(pages, &plan);
         if needs_replay && read.failure_count > MAX_RETRY_COUNT {
-            return reply(read.build_reply(Err(ReadError::Unreadable)));
+            // A copy times the mismatch itself, and a client retries until it has lasted.
+            let mismatch = pages.backlog.suspended_pages.find_mismatch(ordinal);
+            return if mismatch.is_some_and(|is_lasting| is_lasting || kind == ReadKind::History) {
+                let state = Reconstruction::from_marker(Content::DAMAGED, position);
+                send_reply(pages, read, state, reply)
+            } else {
+                reply(read.build_reply(Err(ReadError::Unreadable)))
+            };
         }
         if needs_replay || (self.record_bytes > MAX_RECORD_BYTES && plan.needs_records()) {
             read.wait_cause.get_or_insert(WaitCause::Chain);
@@ -139,6 +154,7 @@ impl Reads {
         });
         let (read, state) = &mut self.running_reads[read_id];
         self.record_bytes += state.get_record_bytes();
+        self.released_count += usize::from(read.wait_cause == Some(WaitCause::Chain));
         if !state.is_waiting_for_disk() {
             return self.continue_read(pages, read_id, reply);
         }
@@ -158,8 +174,10 @@ impl Reads {
     ) -> bool {
         if let Some(read_id) = self.runnable_ids.pop_front() {
             self.continue_read(pages, read_id, reply);
-        } else if let Some(read) = (replay.released_reads.pop_front())
-            .or_else(|| self.deferred_reads.pop_front_if(|_| self.record_bytes <= MAX_RECORD_BYTES))
+        } else if self.released_count < MAX_RELEASED_READ_COUNT
+            && let Some(read) = (replay.released_reads.pop_front()).or_else(|| {
+                self.deferred_reads.pop_front_if(|_| self.record_bytes <= MAX_RECORD_BYTES)
+            })
         {
             self.resume_read(pages, replay, read, reply);
         } else if let Some(read) = self.failed_reads.pop() {
@@ -208,13 +226,14 @@ impl Reads {
         let (mut read, mut state) =
             self.running_reads.remove(read_id).expect("the read is running");
         self.record_bytes -= state.get_record_bytes();
+        self.released_count -= usize::from(read.wait_cause == Some(WaitCause::Chain));
         if let Some(failure) = state.load_failure {
             read.failure_count += 1;
             if read.failure_count <= MAX_RETRY_COUNT {
                 return self.failed_reads.push(read);
             }
             if failure == LoadFailure::ReadError {
-                pages.damage.report_page(read.request.page_id);
+                pages.damage.report_page(read.request.page_id, read.request.position);
                 return reply(read.build_reply(Err(ReadError::Unreadable)));
             }
             pages.counters.checksum_failures += 1;
@@ -283,7 +302,7 @@ fn send_reply(
         PageData::Unloaded(Content::ABSENT) => Ok(None),
         PageData::Unloaded(Content::REDO_FAILED) => Err(ReadError::RedoFailed),
         PageData::Unloaded(_) => {
-            pages.damage.report_page(page_id);
+            pages.damage.report_page(page_id, position);
             Err(ReadError::Damaged)
         }
     };

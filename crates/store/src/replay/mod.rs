@@ -1,25 +1,23 @@
 //! Starts and schedules replay tasks: for long chains, for memory, and oldest first. A page has at
 //! most one task.
 
-mod mismatch_timer;
 mod peer_versions;
 mod selection;
 mod task;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use hashbrown::HashMap;
 use surgepage_format::{PageId, Position};
 
-use self::mismatch_timer::MismatchTimer;
 pub use self::peer_versions::VersionRequest;
 use self::peer_versions::VersionRequests;
 pub(crate) use self::peer_versions::install_requested_version;
 use self::selection::list_pages_to_replay;
 pub(crate) use self::task::ReplayCause;
-use self::task::ReplayTask;
+use self::task::{NextStep, ReplayTask};
 use crate::catalog::{ActivePage, Ordinal, Urgency};
 use crate::pages::Pages;
 use crate::read::OpenRead;
@@ -27,7 +25,7 @@ use crate::reconstruction::{LoadedData, MAX_RETRY_COUNT};
 use crate::storage::Load;
 
 /// The most running tasks for each [`ReplayCause`], so that no cause can starve another.
-const MAX_TASK_COUNTS: [usize; 3] = [32, 64, 128];
+const MAX_TASK_COUNTS: [usize; 4] = [32, 64, 128, 32];
 
 /// Oldest-first replay starts its next batch once there is room for this many tasks, because
 /// submitting one disk read costs as much as several.
@@ -57,25 +55,29 @@ const MAX_LISTED_PAGES: usize = 2048;
 const MAX_URGENT_HISTORY: usize = 256;
 
 /// The index in [`Replay::runnable_tasks`] of the tasks that reads wait for.
-const AWAITED: usize = 3;
+const AWAITED: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Replay {
     tasks: HashMap<Ordinal, ReplayTask>,
-    task_counts: [usize; 3],
+    task_counts: [usize; 4],
+    max_task_counts: [usize; 4],
+    /// How many tasks have ended, with or without a version.
+    pub ended_task_count: u64,
     /// The tasks that may be able to continue, by cause. Entries may be stale or repeated.
-    runnable_tasks: [VecDeque<Ordinal>; 4],
+    runnable_tasks: [VecDeque<Ordinal>; 5],
     record_bytes: usize,
     attempt_count: u32,
-    mismatch_timer: MismatchTimer,
     /// How many of the oldest pages have been prefetched.
     prefetched_count: usize,
     /// Whether oldest-first replay is starting tasks that wait for the disk.
     is_starting_batch: bool,
     newest_task: Ordinal,
-    /// The applied position of the last commit that has started. Only a shard that is not ready has
-    /// pending records up to here.
+    /// The applied position of the last commit that has started. Only a shard that is not ready, or a
+    /// page that was suspended, has pending records up to here.
     pub applied: Position,
+    /// How often a read has started to wait for a task.
+    pub total_waiting_read_count: u64,
     /// The reads that no longer wait for a task.
     pub released_reads: VecDeque<OpenRead>,
     /// The page and the record count of recent steps of urgent tasks.
@@ -84,8 +86,9 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn new(applied: Position) -> Self {
-        Self { applied, ..Self::default() }
+    pub fn new(applied: Position, max_task_count: usize) -> Self {
+        let max_task_counts = MAX_TASK_COUNTS.map(|count| count.min(max_task_count));
+        Self { applied, max_task_counts, ..Self::default() }
     }
 
     /// Does one step on a chain above the limit. Returns whether there was work.
@@ -97,7 +100,7 @@ impl Replay {
             return true;
         }
         let index = ReplayCause::LongChain as usize;
-        if self.task_counts[index] < MAX_TASK_COUNTS[index]
+        if self.task_counts[index] < self.max_task_counts[index]
             && self.runnable_tasks[index].len() < MAX_RUNNABLE_URGENT_TASKS
             && let Some(ordinal) = pages.backlog.pop_urgent_page(&pages.catalog.table)
         {
@@ -123,6 +126,27 @@ impl Replay {
         self.continue_first_task(pages, ReplayCause::Memory as usize)
     }
 
+    /// Does one step of a retry of a suspended page. Returns whether there was work.
+    pub fn run_retry_step(&mut self, pages: &mut Pages) -> bool {
+        if self.continue_first_task(pages, ReplayCause::Retry as usize) {
+            return true;
+        }
+        if !(pages.backlog.suspended_pages.has_due_page()
+            && self.can_start_task(pages, ReplayCause::Retry))
+        {
+            return false;
+        }
+        let Some(ordinal) = pages.backlog.suspended_pages.select_due_page() else { return false };
+        if !pages.catalog.table.get_active(ordinal).is_some_and(ActivePage::is_suspended) {
+            if !self.has_task(ordinal) {
+                pages.backlog.suspended_pages.remove_page(ordinal);
+            }
+        } else if pages.can_replay(ordinal) {
+            self.start_task(pages, ordinal, ReplayCause::Retry, None);
+        }
+        true
+    }
+
     /// See [`crate::Store::run_oldest_step`].
     pub fn run_oldest_step(&mut self, pages: &mut Pages, max_position: Position) -> bool {
         let index = ReplayCause::Age as usize;
@@ -133,13 +157,15 @@ impl Replay {
             return true;
         }
         self.is_starting_batch = (self.is_starting_batch
-            || self.task_counts[index] + MIN_BATCH_TASK_COUNT <= MAX_TASK_COUNTS[index])
-            && self.start_oldest_tasks(pages, max_position);
+            || self.task_counts[index] <= self.max_task_counts[index].saturating_sub(MIN_BATCH_TASK_COUNT))
+            // A restart puts suspended pages back in the queue.
+            && self.start_oldest_tasks(pages, max_position.max(self.applied));
         self.is_starting_batch || self.continue_oldest_tasks(pages)
     }
 
     /// Makes `read` start again once replay has shortened the chain before its position.
     pub fn add_waiting_read(&mut self, pages: &mut Pages, ordinal: Ordinal, read: OpenRead) {
+        self.total_waiting_read_count += 1;
         self.start_task(pages, ordinal, ReplayCause::LongChain, Some(read));
     }
 
@@ -148,7 +174,7 @@ impl Replay {
     }
 
     pub fn can_start_task(&self, pages: &Pages, cause: ReplayCause) -> bool {
-        self.task_counts[cause as usize] < MAX_TASK_COUNTS[cause as usize]
+        self.task_counts[cause as usize] < self.max_task_counts[cause as usize]
             && pages.storage.io.unfinished_write_bytes < MAX_UNFINISHED_WRITE_BYTES
             && (self.record_bytes < MAX_RECORD_BYTES || self.task_counts[cause as usize] == 0)
     }
@@ -162,17 +188,16 @@ impl Replay {
         read: Option<OpenRead>,
     ) {
         pages.catalog.unpack_page(ordinal);
-        let mut needs_start = false;
+        let (page, mut needs_start) = (pages.catalog.table.activate_page(ordinal), false);
         let task = self.tasks.entry(ordinal).or_insert_with(|| {
             needs_start = true;
             self.task_counts[cause as usize] += 1;
-            ReplayTask::new(cause)
+            ReplayTask::new(cause, page.is_suspended())
         });
-        let (page, old_queue_index) =
-            (pages.catalog.table.activate_page(ordinal), get_queue_index(task));
+        let old_queue_index = get_queue_index(task);
         task.end = task.end.max(page.newest);
         pages.backlog.dequeue_page(page);
-        needs_start |= task.is_suspended && read.is_some();
+        needs_start |= task.awaits_peer && read.is_some();
         task.waiting_reads.extend(read);
         if cause == ReplayCause::LongChain {
             page.urgency = page.urgency.max(1);
@@ -184,14 +209,6 @@ impl Replay {
             self.start_version(pages, ordinal);
         } else if get_queue_index(task) != old_queue_index {
             self.runnable_tasks[get_queue_index(task)].push_back(ordinal);
-        }
-    }
-
-    pub fn resume_suspended_tasks(&mut self, pages: &mut Pages) {
-        self.mismatch_timer.handle_tick();
-        let tasks = self.tasks.iter().filter(|(_, task)| task.is_suspended && !task.awaits_peer);
-        for ordinal in BTreeSet::from_iter(tasks.map(|(ordinal, _)| *ordinal)) {
-            self.start_version(pages, ordinal);
         }
     }
 
@@ -232,14 +249,17 @@ impl Replay {
             || self.iterate_running_pages(pages).any(|page| page.oldest_pending <= self.applied)
     }
 
+    /// It omits retries, which hold up no more than their suspended pages do.
     fn iterate_running_pages<'a>(&self, pages: &'a Pages) -> impl Iterator<Item = &'a ActivePage> {
+        let tasks = self.tasks.iter().filter(|(_, task)| !task.is_retry);
         let active_pages =
-            self.tasks.keys().filter_map(|ordinal| pages.catalog.table.get_active(*ordinal));
+            tasks.filter_map(|(ordinal, _)| pages.catalog.table.get_active(*ordinal));
         active_pages.filter(|page| page.has_pending_records())
     }
 
     pub fn has_urgent_work(&self, pages: &Pages) -> bool {
-        pages.backlog.has_urgent_pages() || self.tasks.values().any(|task| task.is_urgent)
+        pages.backlog.has_urgent_pages()
+            || self.tasks.values().any(|task| task.is_urgent && !task.is_retry)
     }
 
     /// Returns the cost of the ready shards' chains that have reached twice the limit.
@@ -248,8 +268,8 @@ impl Replay {
         let cost_nanos =
             (pages.backlog.list_urgent_pages(table, OVERDUE_URGENCY, MAX_LISTED_PAGES))
                 .filter(|ordinal| !self.has_task(*ordinal))
-                .chain(self.tasks.keys().copied())
                 .filter_map(|ordinal| table.get_active(ordinal))
+                .chain(self.iterate_running_pages(pages))
                 .filter(|page| page.urgency >= OVERDUE_URGENCY && pages.is_ready(page.ordinal))
                 .map(|page| page.pending_cost_nanos);
         Duration::from_nanos(cost_nanos.sum())
@@ -292,7 +312,6 @@ impl Replay {
             return false;
         };
         let Some((position, ordinal)) = entry else { return true };
-        debug_assert!(position > self.applied || !pages.is_ready(ordinal));
         self.prefetched_count = self.prefetched_count.saturating_sub(1);
         if !pages.can_replay(ordinal) {
             pages.backlog.block_page(pages.catalog.table.activate_page(ordinal), position);
@@ -303,6 +322,9 @@ impl Replay {
             pages.prefetch_pages(&ordinals);
         }
         for &ordinal in &ordinals {
+            if pages.catalog.table.get_active(ordinal).is_some_and(ActivePage::is_suspended) {
+                continue;
+            }
             // A shard that catches up does not take the pace of the ready ones.
             pages.counters.oldest_replays += u64::from(position > self.applied);
             self.start_task(pages, ordinal, ReplayCause::Age, None);
@@ -317,17 +339,12 @@ impl Replay {
         while let Some(ordinal) = self.runnable_tasks[queue_index].pop_front() {
             let task = self.tasks.get_mut(&ordinal);
             let Some(task) =
-                task.filter(|task| !task.state.is_waiting_for_disk() && !task.is_suspended)
+                task.filter(|task| !task.state.is_waiting_for_disk() && !task.awaits_peer)
             else {
                 continue;
             };
             let earlier_record_count = pages.counters.records_replayed;
-            let needs_start = task.continue_version(pages, ordinal, &mut self.mismatch_timer);
-            if task.is_suspended {
-                let (reads, failure_count) = (task.waiting_reads.drain(..), MAX_RETRY_COUNT + 1);
-                self.released_reads.extend(reads.map(|read| OpenRead { failure_count, ..read }));
-                return true;
-            }
+            let next_step = task.continue_version(pages, ordinal);
             let queue_index = get_queue_index(task);
             if task.is_urgent {
                 let page_id = pages.catalog.table.get_page_id(ordinal);
@@ -336,10 +353,10 @@ impl Replay {
                     pages.counters.records_replayed - earlier_record_count,
                 );
             }
-            if needs_start {
-                self.start_version(pages, ordinal);
-            } else {
-                self.runnable_tasks[queue_index].push_front(ordinal);
+            match next_step {
+                NextStep::ContinueVersion => self.runnable_tasks[queue_index].push_front(ordinal),
+                NextStep::StartVersion => self.start_version(pages, ordinal),
+                NextStep::SuspendPage => self.suspend_page(pages, ordinal),
             }
             return true;
         }
@@ -366,8 +383,7 @@ impl Replay {
             }
             return;
         }
-        let task = self.tasks.remove(&ordinal).expect("the page has a task");
-        self.task_counts[task.cause as usize] -= 1;
+        let task = self.remove_task(ordinal);
         if !task.waiting_reads.is_empty() {
             self.released_reads.extend(task.waiting_reads);
         }
@@ -376,6 +392,33 @@ impl Replay {
             page.urgency = 0;
             pages.backlog.update_urgency(page);
         }
+    }
+
+    #[inline(always)]
+    fn remove_task(&mut self, ordinal: Ordinal) -> ReplayTask {
+        let task = self.tasks.remove(&ordinal).expect("the page has a task");
+        self.task_counts[task.cause as usize] -= 1;
+        self.ended_task_count += 1;
+        task
+    }
+
+    /// Ends the page's task, and fails the reads that wait for it.
+    #[cold]
+    fn suspend_page(&mut self, pages: &mut Pages, ordinal: Ordinal) {
+        let task = self.remove_task(ordinal);
+        self.record_bytes -= task.state.get_record_bytes();
+        let (reads, failure_count) = (task.waiting_reads.into_iter(), MAX_RETRY_COUNT + 1);
+        self.released_reads.extend(reads.map(|read| OpenRead { failure_count, ..read }));
+        task.state.recycle_buffer(pages);
+        let page = pages.catalog.table.activate_page(ordinal);
+        page.is_replaying = false;
+        pages.backlog.suspend_page(page);
+        let suspended_pages = &mut pages.backlog.suspended_pages;
+        if !task.is_retry {
+            suspended_pages.remove_page(ordinal);
+        }
+        let searched_position = task.searched_position.unwrap_or_default();
+        suspended_pages.record_failure(ordinal, searched_position, task.has_mismatch);
     }
 
     fn record_urgent_step(&mut self, page_id: PageId, record_count: u64) {

@@ -63,7 +63,7 @@ impl Replay {
         let ends = runs.iter().map(|run| run.end).filter(|end| *end < task.end).chain([task.end]);
         let positions = Vec::from_iter(ends.take(MAX_POSITIONS_PER_REQUEST));
         task.requested_position = positions[positions.len() - 1];
-        (task.is_suspended, task.awaits_peer) = (true, true);
+        task.awaits_peer = true;
         let page_id = pages.catalog.table.get_page_id(ordinal);
         let request = VersionRequest { page_id, positions, ordinal, has_installed_version: false };
         self.version_requests.unsent.push_back(request);

@@ -2,7 +2,6 @@
 
 use surgepage_format::Position;
 
-use super::mismatch_timer::MismatchTimer;
 use super::selection::MIN_DENSE_STRIPE_PAGES;
 use crate::catalog::{ActivePage, Ordinal, PageChange, QueueState, Version};
 use crate::location::Content;
@@ -27,6 +26,16 @@ pub(crate) enum ReplayCause {
     Memory,
     /// The page has the oldest pending record, or shares disk reads with that page.
     Age,
+    /// The page is suspended, and has its turn. The task runs as maintenance.
+    Retry,
+}
+
+/// What follows a step of a task.
+pub(super) enum NextStep {
+    ContinueVersion,
+    StartVersion,
+    /// The task must end, and leave its records pending.
+    SuspendPage,
 }
 
 pub(super) struct ReplayTask {
@@ -39,10 +48,14 @@ pub(super) struct ReplayTask {
     /// Identifies the loads of `state`.
     pub attempt: u32,
     failure_count: u8,
-    /// Whether a disk read keeps failing, a repair is about to replace the page, or `awaits_peer`.
-    /// Only [`Self::start_version`] continues the task.
-    pub is_suspended: bool,
-    /// Whether it waits for a [`super::VersionRequest`].
+    /// Whether the page has had no new version since it was suspended.
+    pub is_retry: bool,
+    /// After the next version has failed to load, the task looks for a later record that initializes
+    /// the page. This is how far it has got.
+    pub searched_position: Option<Position>,
+    /// Whether that failure was a checksum mismatch.
+    pub has_mismatch: bool,
+    /// Whether it waits for a [`super::VersionRequest`]. Only [`Self::start_version`] continues it.
     pub awaits_peer: bool,
     /// It makes no such request until the page has a version here.
     pub requested_position: Position,
@@ -53,7 +66,7 @@ pub(super) struct ReplayTask {
 
 impl ReplayTask {
     /// Creates a task that covers no records yet.
-    pub fn new(cause: ReplayCause) -> Self {
+    pub fn new(cause: ReplayCause, is_retry: bool) -> Self {
         Self {
             cause,
             is_urgent: false,
@@ -61,7 +74,9 @@ impl ReplayTask {
             state: Reconstruction::from_marker(Content::ABSENT, Position(0)),
             attempt: 0,
             failure_count: 0,
-            is_suspended: false,
+            is_retry,
+            searched_position: None,
+            has_mismatch: false,
             awaits_peer: false,
             requested_position: Position(0),
             lifetime: ImageLifetime::Long,
@@ -71,7 +86,7 @@ impl ReplayTask {
 
     /// Starts on the page's next version. Returns `false` if the task has nothing left to do.
     pub fn start_version(&mut self, pages: &mut Pages, ordinal: Ordinal, attempt: u32) -> bool {
-        (self.is_suspended, self.awaits_peer) = (false, false);
+        self.awaits_peer = false;
         pages.apply_truncations(ordinal);
         let Some(page) = pages.catalog.table.get_pending_mut(ordinal) else { return false };
         if page.oldest_pending > self.end {
@@ -79,7 +94,9 @@ impl ReplayTask {
             return false;
         }
         page.is_replaying = false;
-        let (newest, target) = (page.newest, select_target(pages, ordinal));
+        self.searched_position.take_if(|position| *position < page.latest.position);
+        let start = self.searched_position.unwrap_or(page.latest.position);
+        let (newest, target) = (page.newest, select_target(pages, ordinal, start));
         if target == newest && target > pages.get_oldest_needed() {
             pages.flush_buffer(ordinal, Merge::All, RunLifetime::UntilHorizon);
         }
@@ -93,7 +110,10 @@ impl ReplayTask {
         }
         let cached_position =
             pages.cache.get_position(pages.catalog.table.get_cache_handle(ordinal));
-        let plan = Plan::new(&pages.catalog, ordinal, target, cached_position);
+        let plan = match self.searched_position {
+            None => Plan::new(&pages.catalog, ordinal, target, cached_position),
+            Some(start) => Plan::without_base(&pages.catalog, ordinal, target, start),
+        };
         let mut plan = plan.expect("the latest version precedes the target");
         plan.isolates_loads = self.failure_count > 0;
         let priority = if self.is_urgent { IoPriority::Foreground } else { IoPriority::Background };
@@ -104,47 +124,63 @@ impl ReplayTask {
         true
     }
 
-    /// Does one step on the loaded `state`. Returns whether [`Self::start_version`] must follow.
+    /// Does one step on the loaded `state`.
     #[inline(always)]
-    pub fn continue_version(
-        &mut self,
-        pages: &mut Pages,
-        ordinal: Ordinal,
-        mismatch_timer: &mut MismatchTimer,
-    ) -> bool {
+    pub fn continue_version(&mut self, pages: &mut Pages, ordinal: Ordinal) -> NextStep {
         if !pages.catalog.table.get_active(ordinal).is_some_and(|page| page.is_replaying) {
-            return true;
+            return NextStep::StartVersion;
         }
         if let Some(failure) = self.state.load_failure {
-            self.failure_count += 1;
-            if self.failure_count <= MAX_RETRY_COUNT {
-                return true;
-            }
-            let is_mismatch = failure == LoadFailure::ChecksumMismatch;
-            pages.counters.checksum_failures += u64::from(is_mismatch);
-            if !(is_mismatch && mismatch_timer.record_mismatch()) {
-                (self.is_suspended, self.failure_count) = (true, 1);
-                pages.damage.report_page(pages.catalog.table.get_page_id(ordinal));
-                return false;
-            }
-            self.state = Reconstruction::from_marker(Content::DAMAGED, self.state.target);
+            return self.handle_load_failure(pages, ordinal, failure);
         }
         let page_id = pages.catalog.table.get_page_id(ordinal);
-        if matches!(self.state.data, PageData::Unloaded(Content::DAMAGED))
-            && pages.damage.repairing_pages.contains(&page_id)
-        {
-            self.is_suspended = true;
-            return false;
-        }
         let (record_count, cost_nanos) = self.state.apply_records(pages, page_id, Position::MAX);
         pages.counters.records_replayed += record_count;
         pages.counters.replayed_cost_nanos += cost_nanos;
-        let is_complete = self.state.get_unapplied_records().is_empty();
-        if is_complete {
-            self.failure_count = 0;
-            self.add_version(pages, ordinal);
+        pages.counters.urgent_cost_nanos += cost_nanos * u64::from(self.is_urgent);
+        if !self.state.get_unapplied_records().is_empty() {
+            return NextStep::ContinueVersion;
         }
-        is_complete
+        self.failure_count = 0;
+        if matches!(self.state.data, PageData::Unloaded(Content::DAMAGED)) {
+            if self.searched_position.is_some() {
+                return self.continue_search(self.state.target);
+            } else if pages.damage.repairing_pages.contains(&page_id) {
+                return NextStep::SuspendPage;
+            }
+        }
+        self.add_version(pages, ordinal);
+        NextStep::StartVersion
+    }
+
+    #[cold]
+    fn handle_load_failure(
+        &mut self,
+        pages: &mut Pages,
+        ordinal: Ordinal,
+        failure: LoadFailure,
+    ) -> NextStep {
+        self.failure_count += 1;
+        if self.failure_count <= MAX_RETRY_COUNT {
+            return NextStep::StartVersion;
+        }
+        if self.searched_position.is_some() {
+            self.searched_position = Some(self.state.target);
+            return NextStep::SuspendPage;
+        }
+        (self.has_mismatch, self.failure_count) = (failure == LoadFailure::ChecksumMismatch, 1);
+        pages.counters.checksum_failures += u64::from(self.has_mismatch);
+        pages.damage.report_page(pages.catalog.table.get_page_id(ordinal), Position::MAX);
+        let latest = pages.catalog.table.activate_page(ordinal).latest.position;
+        let suspended_pages = &pages.backlog.suspended_pages;
+        let earlier_position =
+            self.is_retry.then(|| suspended_pages.get_searched_position(ordinal));
+        self.continue_search(latest.max(earlier_position.unwrap_or(latest)))
+    }
+
+    fn continue_search(&mut self, position: Position) -> NextStep {
+        self.searched_position = Some(position);
+        if position < self.end { NextStep::StartVersion } else { NextStep::SuspendPage }
     }
 
     #[inline(always)]
@@ -164,7 +200,7 @@ impl ReplayTask {
                 PageData::Unloaded(content) => content,
             };
         if content == Content::DAMAGED {
-            pages.damage.report_page(pages.catalog.table.get_page_id(ordinal));
+            pages.damage.report_page(pages.catalog.table.get_page_id(ordinal), Position::MAX);
         }
         let page = pages.catalog.table.get_active(ordinal).expect("the page is being replayed");
         let mut oldest_pending = position + 1;
@@ -179,7 +215,10 @@ impl ReplayTask {
             PageChange::AddVersion { version, oldest_pending, replaces_latest },
         );
         pages.catalog.table.activate_page(ordinal).is_latest_derived =
-            content.get_address().is_some();
+            self.searched_position.take().is_none() && content.get_address().is_some();
+        if std::mem::take(&mut self.is_retry) {
+            pages.backlog.suspended_pages.remove_page(ordinal);
+        }
         pages.schedule_expiry(ordinal, position);
     }
 }
@@ -212,14 +251,15 @@ fn raise_oldest_pending(pages: &mut Pages, ordinal: Ordinal) {
     }
 }
 
-/// Returns the position of the page's next version: the end of a run if the chain is long, and
-/// otherwise its newest record.
+/// Returns the position of the page's next version after `start`: the end of a run if the chain is
+/// long, and otherwise its newest record.
 #[inline(always)]
-fn select_target(pages: &Pages, ordinal: Ordinal) -> Position {
+fn select_target(pages: &Pages, ordinal: Ordinal, start: Position) -> Position {
     let page = pages.catalog.table.get_active(ordinal).expect("the page has pending records");
     let spacing_nanos = u64::from(pages.backlog.get_version_spacing_nanos());
     let mut cost_nanos = 0;
-    let mut runs = (1..).zip(pages.catalog.get_spilled_runs(page));
+    let runs = pages.catalog.get_spilled_runs(page);
+    let mut runs = (1..).zip(&runs[runs.partition_point(|run| run.end <= start)..]);
     let last_run = runs.find(|(run_count, run)| {
         cost_nanos += u64::from(run.cost_nanos);
         cost_nanos >= spacing_nanos || *run_count == MAX_RUNS_PER_READ

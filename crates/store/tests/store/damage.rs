@@ -28,7 +28,7 @@ fn read_errors_during_replay_destroy_no_page() {
 }
 
 #[test]
-fn wrong_bytes_for_20_seconds_during_replay_destroy_no_page() {
+fn wrong_bytes_for_a_minute_during_replay_destroy_no_page() {
     assert_failed_reads_destroy_no_page(true);
 }
 
@@ -43,7 +43,7 @@ fn assert_failed_reads_destroy_no_page(is_read_failure_silent: bool) {
     harness.horizon = harness.log.end;
     harness.ingest_frame(usize::MAX);
     // A worker resumes replay twice a second.
-    for _ in 0..40 {
+    for _ in 0..120 {
         harness.store.resume_suspended_replay();
         harness.run_until_idle(Position::MAX);
         harness.commit();
@@ -54,25 +54,6 @@ fn assert_failed_reads_destroy_no_page(is_read_failure_silent: bool) {
     for page_id in harness.list_page_ids() {
         assert_eq!(harness.read_page(page_id, harness.log.end), Ok(()));
     }
-}
-
-#[test]
-fn lasting_damage_of_many_pages_delays_replay_only_once() {
-    let mut harness = Harness::new(1, 64 << 20);
-    harness.append_uniform_records(2000, 10_000);
-    harness.apply_everything();
-    harness.restart(false);
-    (harness.failing_read_count, harness.is_read_failure_silent) = (u32::MAX, true);
-    harness.append_uniform_records(2000, 10_000);
-    harness.ingest_frame(usize::MAX);
-    harness.run_until_idle(Position::MAX);
-    assert!(harness.store.poll_damaged_page().is_some(), "a repair does not wait");
-    let resume_count = (1..100).find(|_| {
-        harness.store.resume_suspended_replay();
-        harness.run_until_idle(Position::MAX);
-        harness.store.get_usage().pending_page_count == 0
-    });
-    assert_eq!(resume_count, Some(60));
 }
 
 #[test]
@@ -90,7 +71,7 @@ fn dropped_middle_version_leaves_no_newer_position_dependent_on_the_older_one() 
     replace_file(&mut harness, StoreFile::Images, images);
     assert_eq!(harness.read_page(PAGE, newest), Ok(()));
     assert_eq!(harness.read_page(PAGE, middle), Err(ReadError::Damaged));
-    assert_eq!(harness.store.poll_damaged_page(), Some(PAGE));
+    assert_eq!(harness.store.poll_damaged_page(), Some((PAGE, middle)));
 }
 
 #[test]
@@ -183,7 +164,7 @@ fn page_that_is_reported_again_does_not_hold_up_the_repair_of_another() {
         for page_id in page_ids {
             assert!(harness.read_page(page_id, harness.log.end).is_err());
         }
-        assert_eq!(harness.store.poll_damaged_page(), Some(expected));
+        assert_eq!(harness.store.poll_damaged_page(), Some((expected, harness.log.end)));
     }
 }
 

@@ -13,4 +13,5 @@ mod random_history;
 mod restart;
 mod scenarios;
 mod steps;
+mod suspended_pages;
 mod truncations;

@@ -145,16 +145,6 @@ impl RandomRun {
         }
     }
 
-    fn repair_damaged_pages(&mut self) {
-        let (end, harness) = (self.harness.log.end, &mut self.harness);
-        for page_id in harness.list_page_ids() {
-            if harness.read_page(page_id, end) == Err(ReadError::Damaged) {
-                let interval = harness.log.get_interval(page_id, end, 0);
-                harness.store.install_page(page_id, end, &interval).unwrap();
-            }
-        }
-    }
-
     fn reload_shard(&mut self, shard: ShardId) {
         self.harness.store.drop_shards([shard]);
         self.harness.store.add_shards([shard]);
@@ -256,7 +246,7 @@ impl RandomRun {
             22..24 => harness.store.shorten_journal(),
             24 if self.has_read_errors => {
                 if harness.is_read_failure_silent && harness.random.bool() {
-                    // Only a mismatch that lasts this long makes replay store damage markers.
+                    // After this long, the reads of a suspended page fail as damaged.
                     harness.failing_read_count = u32::MAX;
                     let position = harness.store.get_replayed_position() + 1;
                     for _ in 0..60 {
@@ -330,9 +320,6 @@ fn check_run(mut run: RandomRun) {
     run.check_errors();
     while run.continue_loading() {
         run.harness.run_until_idle(run.harness.store.get_replayed_position());
-    }
-    if run.has_read_errors && run.harness.is_read_failure_silent {
-        run.repair_damaged_pages();
     }
     let mut harness = run.harness;
     harness.apply_everything();

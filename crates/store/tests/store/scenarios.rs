@@ -192,7 +192,7 @@ fn bit_rot_is_never_served_and_an_installed_page_repairs_it() {
         for page_id in harness.list_page_ids() {
             if let Err(error) = harness.read_page(page_id, end) {
                 assert_eq!(
-                    (error, harness.store.poll_damaged_page()),
+                    (error, harness.store.poll_damaged_page().map(|(page_id, _)| page_id)),
                     (ReadError::Damaged, Some(page_id))
                 );
                 let interval = harness.log.get_interval(page_id, end, 0);
@@ -265,7 +265,7 @@ fn only_an_unfinished_repair_is_reported_again() {
     harness.apply_everything();
     let previous_end = reload_without_history(&mut harness);
     assert_eq!(harness.read_page(PAGE, old_position), Err(ReadError::Damaged));
-    assert_eq!(harness.store.poll_damaged_page(), Some(PAGE));
+    assert_eq!(harness.store.poll_damaged_page(), Some((PAGE, old_position)));
 
     assert_eq!(harness.read_page(PAGE, old_position), Err(ReadError::Damaged));
     let interval = harness.log.get_interval(PAGE, previous_end, 1);

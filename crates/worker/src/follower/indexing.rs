@@ -187,14 +187,11 @@ fn has_room_for_step(step: &RecordsFrame, state: &SharedState, limits: IndexingL
             || iter_changes(step.entries).all(|change| matches!(change, Change::Truncation(_))))
 }
 
-/// Past the store's share of memory, a worker in sync has stopped the writers. It takes what they
-/// had already saved, since reads wait for that, until the process is full.
-///
 /// A full process waits for its history to expire. It then takes only steps that add no page to the
 /// index, which leads it to a truncation that frees memory.
 fn has_memory(step: &RecordsFrame, state: &SharedState, host: &dyn Host) -> bool {
     let (store, positions) = (&state.store, state.store.get_positions());
-    if step.entries.is_empty() {
+    if step.entries.is_empty() || !state.is_memory_full(host) {
         true
     } else if state.is_memory_exhausted(host) {
         positions.applied.min(positions.horizon) == positions.received
@@ -203,9 +200,7 @@ fn has_memory(step: &RecordsFrame, state: &SharedState, host: &dyn Host) -> bool
                 Change::Truncation(_) => true,
             })
     } else {
-        state.log.progress.is_in_sync
-            || positions.applied == positions.received
-            || store.compute_memory_usage() < 1.0
+        positions.applied == positions.received
     }
 }
 

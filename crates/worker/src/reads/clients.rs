@@ -47,7 +47,8 @@ pub(crate) struct ClientState {
     pub sink: Box<dyn ReplySink>,
     /// The requests whose positions are received.
     pub requests: VecDeque<Request>,
-    /// The pages that wait for their position, that are in `requests`, and that the store has.
+    /// The pages that wait for their position or a chain, that are in `requests`, and that the store
+    /// is reading.
     pub waiting_page_count: usize,
     pub queued_page_count: usize,
     pub started_page_count: usize,

@@ -284,7 +284,7 @@ impl ReadQueue {
 
     fn serve_next_client(&mut self, state: &mut SharedState, now: Instant) -> bool {
         let Some((client, max_page_count)) =
-            self.clients.start_turn(self.encoder.started_reads.len())
+            self.clients.start_turn(self.encoder.count_loading_reads())
         else {
             return false;
         };
@@ -321,13 +321,23 @@ impl ReadQueue {
             }
             self.prefetched_count = self.prefetched_count.saturating_sub(1);
             connection.started_page_count += 1;
-            let read =
-                PageRead { client, request_id, item_index, position, needs_last_change, times };
+            let read = PageRead {
+                client,
+                request_id,
+                item_index,
+                position,
+                needs_last_change,
+                awaits_chain: false,
+                times,
+            };
             let token = self.encoder.started_reads.insert(read) as u64;
-            state.store.start_read(
+            let awaits_chain = state.store.start_read(
                 ReadRequest { token, page_id, position: store_position, kind },
                 |reply| self.encoder.send_reply(&mut self.clients, reply, &context),
             );
+            if awaits_chain && kind == ReadKind::Client {
+                self.encoder.record_chain_wait(&mut self.clients, token);
+            }
         }
         self.clients.flush_replies();
         self.clients.finish_turn(client, max_page_count > 0);

@@ -15,6 +15,7 @@ use surgepage_protocol::message::REDO_FAILURE_BODY;
 use surgepage_store::{ReadError, ReadKind, ReadReply, ReadRequest, WaitCause};
 
 use super::clients::{ClientId, ClientTable};
+use super::waiting::{MAX_WAITING_PAGES, MAX_WAITING_PAGES_PER_CLIENT};
 use crate::assignment::AssignedShards;
 
 /// The reason by which a peer knows that this worker has no copy of a shard.
@@ -28,6 +29,8 @@ pub(super) struct PageRead {
     /// The requested position.
     pub position: Position,
     pub needs_last_change: bool,
+    /// Whether it has left its client's window, to wait for the replay of a chain.
+    pub awaits_chain: bool,
     pub times: ReadTimes,
 }
 
@@ -79,6 +82,8 @@ pub(super) struct ReplyEncoder {
     format: Arc<dyn RecordFormat>,
     /// The clients' reads that the store has yet to answer, by token.
     pub started_reads: slab::Slab<PageRead>,
+    /// How many of them have [`PageRead::awaits_chain`].
+    chain_read_count: usize,
     pub load: WorkerLoad,
     pub counters: ReadCounters,
 }
@@ -86,7 +91,28 @@ pub(super) struct ReplyEncoder {
 impl ReplyEncoder {
     pub fn new(format: Arc<dyn RecordFormat>) -> Self {
         let (started_reads, load, counters) = Default::default();
-        Self { format, started_reads, load, counters }
+        Self { format, started_reads, chain_read_count: 0, load, counters }
+    }
+
+    /// Returns how many started reads may hold a page in memory.
+    pub fn count_loading_reads(&self) -> usize {
+        self.started_reads.len() - self.chain_read_count
+    }
+
+    /// Takes the read with `token`, which waits for a chain, out of its client's window. Otherwise
+    /// the reads of one hot page would fill that, and the reads of all other pages would be refused.
+    #[cold]
+    pub fn record_chain_wait(&mut self, clients: &mut ClientTable, token: u64) {
+        let read = &mut self.started_reads[token as usize];
+        let connection = clients.get_client_mut(read.client).expect("the client has the turn");
+        if self.chain_read_count < MAX_WAITING_PAGES
+            && connection.waiting_page_count < MAX_WAITING_PAGES_PER_CLIENT
+        {
+            read.awaits_chain = true;
+            self.chain_read_count += 1;
+            connection.started_page_count -= 1;
+            connection.waiting_page_count += 1;
+        }
     }
 
     pub fn send_reply(
@@ -97,8 +123,30 @@ impl ReplyEncoder {
     ) {
         let ReadRequest { token, page_id, kind, .. } = reply.request;
         let ReplyContext { shards, horizon, now } = *context;
-        let PageRead { client, request_id, item_index, position, needs_last_change, times } =
-            self.started_reads.remove(token as usize);
+        let PageRead {
+            client,
+            request_id,
+            item_index,
+            position,
+            needs_last_change,
+            awaits_chain,
+            times,
+        } = self.started_reads.remove(token as usize);
+        if awaits_chain {
+            self.chain_read_count -= 1;
+            let max_bytes = clients.get_max_reply_bytes();
+            let Some(state) = clients.get_client_mut(client) else { return };
+            state.waiting_page_count -= 1;
+            // No window has reserved memory for this reply.
+            if state.sink.get_queued_bytes() > max_bytes {
+                self.counters.requests_refused += 1;
+                let error = ServiceError::unavailable("the connection has too many unsent replies");
+                return state.sink.queue_frames(&mut |output| {
+                    encode_error(output, request_id, item_index, &error)
+                });
+            }
+            state.started_page_count += 1;
+        }
         if kind == ReadKind::Client && reply.result.is_ok() {
             self.counters.pages_served += 1;
             self.counters.statistics.latency.record_latency(now - times.arrival, 1);
@@ -168,6 +216,10 @@ fn convert_page_error(
             ServiceError::corrupt(format!("page {}: {error}", request.page_id))
         }
         ReadError::Unreadable => ServiceError::unreadable_page(request.page_id),
+        // A copy continues with the history that remains, whatever has removed the rest.
+        ReadError::TooOld { oldest_readable } if request.kind == ReadKind::History => {
+            ServiceError::TooOld { requested: request.position, oldest_readable }
+        }
         error => convert_read_error(error, request.position, horizon),
     }
 }

@@ -11,8 +11,8 @@ use super::request::Request;
 use crate::lookahead::Lookahead;
 
 /// Past these limits, a request is refused as if its wait had timed out.
-const MAX_WAITING_PAGES: usize = 32768;
-const MAX_WAITING_PAGES_PER_CLIENT: usize = 4096;
+pub(super) const MAX_WAITING_PAGES: usize = 32768;
+pub(super) const MAX_WAITING_PAGES_PER_CLIENT: usize = 4096;
 
 /// A client may always have this many, so that others cannot use up the whole limit.
 const RESERVED_PAGES_PER_CLIENT: usize = 16;

@@ -48,7 +48,7 @@ impl ArchiveLoad {
         context: &mut StepContext,
         copied_shards: &mut Vec<(ShardId, Position)>,
     ) -> Result<Progress, TransferError> {
-        let state = &mut *context.state;
+        let (can_load_pages, state) = (context.can_load_pages(), &mut *context.state);
         let Some(&shard) = self.shards.0.first() else { return Ok(Progress::Finished) };
         if let Some(call) = &self.start_call {
             let Some(()) = call.take_result().transpose()? else { return Ok(Progress::Blocked) };
@@ -72,7 +72,7 @@ impl ArchiveLoad {
             let call = Call::ReadHistories { shard, first_page: *page_id, end: self.next_end };
             self.read_call = Some(state.outbox.start_call(call));
         } else if !self.histories.pages.is_empty() {
-            if !context.can_install_pages {
+            if !can_load_pages {
                 return Ok(Progress::Blocked);
             }
             let (pages, end) = (&mut self.histories.pages, *self.range.end());

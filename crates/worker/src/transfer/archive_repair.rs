@@ -17,10 +17,6 @@ use crate::state::SharedState;
 /// A reconstruction downloads the log since its shards' snapshots, so pages share one.
 const MAX_PAGES_PER_CALL: usize = 256;
 
-/// How long replay keeps the records of a reply's pages while none can be installed. Only replay may
-/// be able to free the disk space or memory for which the installation waits.
-const INSTALL_TIMEOUT: Duration = Duration::from_secs(2);
-
 const INITIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 
 pub(super) struct ArchiveRepairer {
@@ -30,8 +26,6 @@ pub(super) struct ArchiveRepairer {
     reply: ReconstructedPages,
     /// See [`install_next_interval`].
     next_end: Option<Position>,
-    /// When `reply` arrived, or a part of it was last installed.
-    progress_time: Instant,
     next_call_time: Instant,
     backoff: Backoff,
 }
@@ -40,7 +34,7 @@ impl ArchiveRepairer {
     pub fn new(now: Instant) -> Self {
         let (queued_pages, call, reply, next_end) = Default::default();
         let (next_call_time, backoff) = (now, INITIAL_BACKOFF);
-        Self { queued_pages, call, reply, next_end, progress_time: now, next_call_time, backoff }
+        Self { queued_pages, call, reply, next_end, next_call_time, backoff }
     }
 
     pub fn queue_page(&mut self, page_id: PageId) {
@@ -55,14 +49,12 @@ impl ArchiveRepairer {
     /// Returns whether there was work.
     pub fn run_step(&mut self, context: &mut StepContext, repaired_count: &mut u64) -> bool {
         let (state, now) = (&mut *context.state, context.now);
-        if self.call.is_none()
-            && (self.reply.pages.is_empty() || now >= self.progress_time + INSTALL_TIMEOUT)
-        {
+        if self.call.is_none() && self.reply.pages.is_empty() {
             state.store.set_repairing_pages(BTreeSet::new());
         }
         if let Some(call) = &self.call {
             let Some(result) = call.take_result() else { return false };
-            (self.call, self.progress_time) = (None, now);
+            self.call = None;
             match result {
                 Ok(reply) => self.reply = reply,
                 Err(error) => {
@@ -74,7 +66,6 @@ impl ArchiveRepairer {
         } else if let Some(&(page_id, _)) = self.reply.pages.last() {
             if context.can_install_pages {
                 self.install_interval(page_id, state, repaired_count);
-                self.progress_time = now;
             }
             context.can_install_pages
         } else if !self.queued_pages.is_empty()

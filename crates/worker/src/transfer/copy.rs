@@ -3,7 +3,7 @@
 //! The newest interval of every page comes first. From then on the store can replay the shard's
 //! records, so they do not accumulate while a long history is copied.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use surgepage_controller::transfer::TransferPacer;
@@ -36,7 +36,8 @@ enum Wait {
 enum DamagePolicy {
     #[default]
     FailCopy,
-    /// An unreadable interval still fails the copy, since it may be intact.
+    /// An unreadable interval still fails the copy, since it may be intact. So does a damaged one
+    /// until [`super::mismatch_timer::MismatchTimer`] accepts it.
     MarkAsDamaged,
     /// The copy fails only after the page's other intervals are installed.
     KeepLocalInterval,
@@ -50,6 +51,8 @@ pub(super) struct PageCopier {
     fallback_peers: Vec<WorkerId>,
     /// How many of them the current request has gone to.
     asked_peer_count: usize,
+    /// The pages for which it has had to accept damage.
+    marked_pages: BTreeSet<PageId>,
     /// A page with an interval that [`DamagePolicy::KeepLocalInterval`] has skipped.
     skipped_page: Option<PageId>,
     /// The shards that lack newest intervals, in the order of their copy.
@@ -71,7 +74,7 @@ pub(super) struct PageCopier {
     /// Whether the last request was for newest intervals.
     is_copying_newest: bool,
     /// The newest position before which the peer has turned out to retain nothing.
-    complete_from: Position,
+    pub complete_from: Position,
     wait: Option<Wait>,
 }
 
@@ -115,6 +118,10 @@ impl PageCopier {
         context: &mut StepContext,
         pacer: &mut TransferPacer,
     ) -> Result<Progress, TransferError> {
+        let can_install_pages = match self.damage_policy {
+            DamagePolicy::KeepLocalInterval => context.can_install_pages,
+            _ => context.can_load_pages(),
+        };
         let (state, now) = (&mut *context.state, context.now);
         // Requests name the epoch of the worker's records, which only a subscription tells.
         if !state.log.is_lineage_current {
@@ -156,12 +163,12 @@ impl PageCopier {
                 self.wait = None;
             }
             None if self.received_intervals.is_empty() => {
-                return match (self.plan_next_request(state, pacer, now), self.skipped_page) {
+                return match (self.plan_next_request(state, pacer, now)?, self.skipped_page) {
                     (Progress::Finished, Some(page_id)) => Err(TransferError::DamagedPage(page_id)),
                     (progress, _) => Ok(progress),
                 };
             }
-            None if context.can_install_pages => self.install_interval(&mut state.store)?,
+            None if can_install_pages => self.install_interval(&mut state.store)?,
             None => return Ok(Progress::Blocked),
         }
         Ok(Progress::Advanced)
@@ -172,7 +179,7 @@ impl PageCopier {
         state: &mut SharedState,
         pacer: &mut TransferPacer,
         now: Instant,
-    ) -> Progress {
+    ) -> Result<Progress, TransferError> {
         let mut reserve_pages = |count: usize| {
             Some(Wait::Pacer(pacer.reserve_pages(count.min(PAGES_PER_REQUEST), now)))
         };
@@ -194,11 +201,14 @@ impl PageCopier {
         } else if !self.missing_intervals.is_empty() && !PlantedBug::SkipHistoryCopy.is_active() {
             self.wait = reserve_pages(self.missing_intervals.len());
         } else if let Some(shard) = self.backfilling_shards.pop() {
+            let mut marked_pages = self.marked_pages.clone();
+            marked_pages.retain(|id| ShardId::for_page(*id, state.config.shard_count) == shard);
+            state.peer_mismatches.check_copy(shard, marked_pages, now)?;
             self.copied_shards.push((shard, self.complete_from));
         } else {
-            return Progress::Finished;
+            return Ok(Progress::Finished);
         }
-        Progress::Advanced
+        Ok(Progress::Advanced)
     }
 
     /// A newest interval ends at the worker's own received position, which is never older than the
@@ -244,6 +254,13 @@ impl PageCopier {
             Err(ServiceError::TooOld { .. }) if !self.is_copying_newest => {
                 self.complete_from = self.complete_from.max(id.end + 1)
             }
+            // A peer that drops history can pass a request's position. A later one may succeed.
+            Err(ServiceError::TooOld { oldest_readable, .. })
+                if oldest_readable <= store.get_positions().received
+                    && oldest_readable > id.end =>
+            {
+                self.listed_pages.push_back(id.page_id)
+            }
             Err(error)
                 if matches!(error, ServiceError::Corrupt { .. }) || error.is_unreadable_page() =>
             {
@@ -257,6 +274,7 @@ impl PageCopier {
                             .extend(previous_end.map(|end| IntervalId { page_id, end }));
                     }
                     DamagePolicy::MarkAsDamaged if !error.is_unreadable_page() => {
+                        self.marked_pages.insert(page_id);
                         if self.is_copying_newest {
                             let marker = PageInterval::new(end, false, PageContent::Damaged);
                             self.received_intervals.push_back((id, marker));

@@ -7,6 +7,7 @@ mod batch;
 mod copy;
 mod discard;
 mod loader;
+mod mismatch_timer;
 mod peer_probe;
 mod repair;
 mod source_check;
@@ -17,6 +18,7 @@ mod version_copy;
 
 pub(crate) use discard::{CorruptStore, StaleStore};
 pub(crate) use loader::{DISK_SPACE, MEMORY, ShardLoader};
+pub(crate) use mismatch_timer::MismatchTimer;
 pub(crate) use repair::PageRepairer;
 pub use source_check::has_complete_log;
 pub(crate) use step::StepContext;

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use surgepage_controller::transfer::TransferPacer;
-use surgepage_format::PageId;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::WorkerId;
 use surgepage_protocol::shard::ShardId;
 
@@ -20,6 +20,8 @@ const FAILURE_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) struct PageRepairer {
     /// The current page, and its copy from the first of `peers`.
     repair: Option<(PageId, PageCopier)>,
+    /// The oldest position at which the current page has failed.
+    damaged_position: Position,
     /// The peers that have not failed for the current page.
     peers: VecDeque<WorkerId>,
     pacer: TransferPacer,
@@ -32,6 +34,7 @@ impl PageRepairer {
     pub fn new(now: Instant) -> Self {
         Self {
             repair: None,
+            damaged_position: Position::MAX,
             peers: VecDeque::new(),
             pacer: TransferPacer::new(now),
             next_repair_time: now,
@@ -56,6 +59,14 @@ impl PageRepairer {
         match copier.run_step(context, &mut self.pacer) {
             Ok(Progress::Blocked) => return false,
             Ok(Progress::Advanced) => {}
+            Ok(Progress::Finished)
+                if (context.state.store.get_positions().horizon..copier.complete_from)
+                    .contains(&self.damaged_position) =>
+            {
+                tracing::warn!(%page_id, %peer, "a peer no longer has the damaged version of a page");
+                self.peers.pop_front();
+                self.start_copy(page_id, context.now);
+            }
             Ok(Progress::Finished) => {
                 tracing::warn!(%page_id, %peer, "repaired a page that failed its checksum");
                 self.archive_repairer.dequeue_page(page_id);
@@ -76,7 +87,8 @@ impl PageRepairer {
         if *now < self.next_repair_time || shards.map.version == 0 {
             return false;
         }
-        let Some(page_id) = state.store.poll_damaged_page() else { return false };
+        let Some((page_id, position)) = state.store.poll_damaged_page() else { return false };
+        self.damaged_position = position;
         let shard = ShardId::for_page(page_id, state.config.shard_count);
         self.peers = shards.list_peers(shard, state.id).collect();
         self.start_copy(page_id, *now);

@@ -13,7 +13,8 @@ use crate::state::SharedState;
 
 pub(crate) struct StepContext<'a> {
     pub state: &'a mut SharedState,
-    /// Whether the disk keeps up. Waiting for it paces the transfer.
+    /// Whether the disk keeps up, and has space. Repairs and versions wait for nothing else, since
+    /// they can be what frees the record buffers.
     pub can_install_pages: bool,
     /// See [`SharedState::is_memory_exhausted`].
     pub is_memory_exhausted: &'a dyn Fn(&SharedState) -> bool,
@@ -21,6 +22,13 @@ pub(crate) struct StepContext<'a> {
     /// Returns the worker's own load.
     pub measure_load: &'a dyn Fn() -> EndLoad,
     pub now: Instant,
+}
+
+impl StepContext<'_> {
+    /// Returns whether a load may install pages. Waiting for that paces it.
+    pub fn can_load_pages(&self) -> bool {
+        self.can_install_pages && self.state.store.can_ingest()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +50,8 @@ pub(super) enum TransferError {
     Install(#[from] InstallError),
     #[error("the peer's copy of page {0} is damaged")]
     DamagedPage(PageId),
+    #[error("the only copy of page {0} fails its checksum, and is retried for 30 s")]
+    RecentMismatch(PageId),
     #[error("no other copy answers; the archive is used after rereplication_timeout")]
     NoPeer,
     #[error("no other copy answers, and the log is trimmed or lacks the imported pages")]

@@ -82,7 +82,7 @@ fn repair_that_waits_for_disk_space_does_not_stop_replay() {
     worker.get_host_mut().free_bytes = 12 << 20;
     run_worker(&mut worker, Duration::from_millis(200));
     assert_eq!(worker.get_store().get_positions().received, header.end);
-    assert!(worker.get_store().get_replayed_position() < header.end);
+    assert_eq!(worker.get_store().get_usage().pending_page_count, 1);
 
     let pages = vec![(PAGE_ID, vec![PageInterval::new(end, true, PageContent::Absent)])];
     let reply = CallReply::ReconstructedPages(ReconstructedPages { end, pages });
@@ -91,6 +91,13 @@ fn repair_that_waits_for_disk_space_does_not_stop_replay() {
     run_worker(&mut worker, Duration::from_secs(5));
     assert_eq!(worker.get_status().pages_repaired, 0);
     assert_eq!(worker.get_store().get_replayed_position(), header.end);
+
+    worker.get_host_mut().free_bytes = 1 << 30;
+    run_worker(&mut worker, Duration::from_secs(5));
+    assert_eq!(
+        (worker.get_status().pages_repaired, worker.get_status().pending_page_count),
+        (1, 0)
+    );
 }
 
 #[test]

@@ -47,6 +47,8 @@ struct RunningCall {
 /// The replies of a call, which are installed one in each step.
 struct Installation {
     peer: WorkerId,
+    /// If the disk has no room for the next reply by then, the store does its own redo.
+    deadline: Instant,
     requests: VecDeque<VersionRequest>,
     replies: std::vec::IntoIter<Result<PageInterval, ServiceError>>,
     /// The index of the next reply in the positions of the first request.
@@ -67,7 +69,8 @@ pub(crate) struct VersionCopier {
 
 impl VersionCopier {
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.calls.iter().map(|call| call.deadline).min().filter(|_| self.installation.is_none())
+        let installation_deadline = self.installation.as_ref().map(|running| running.deadline);
+        installation_deadline.or(self.calls.iter().map(|call| call.deadline).min())
     }
 
     /// Decides whether the store asks for versions.
@@ -96,6 +99,18 @@ impl VersionCopier {
             || self.start_call(context.state, context.now)
             || self.finish_call(context.state, context.now)
             || (context.can_install_pages && self.install_version(context.state, context.now))
+            || self.cancel_overdue_installation(context.state, context.now)
+    }
+
+    fn cancel_overdue_installation(&mut self, state: &mut SharedState, now: Instant) -> bool {
+        let Some(Installation { peer, requests, .. }) =
+            self.installation.take_if(|installation| now >= installation.deadline)
+        else {
+            return false;
+        };
+        self.paused_peers.insert(peer, now + FAILURE_PAUSE);
+        requests.into_iter().for_each(|request| state.store.finish_version_request(request));
+        true
     }
 
     fn route_requests(&mut self, state: &mut SharedState) -> bool {
@@ -158,6 +173,7 @@ impl VersionCopier {
         if let Some(replies) = replies {
             self.installation = Some(Installation {
                 peer,
+                deadline: now + CALL_TIMEOUT,
                 requests,
                 replies: replies.into_iter(),
                 position_index: 0,
@@ -179,6 +195,7 @@ impl VersionCopier {
             self.installation = None;
             return true;
         };
+        installation.deadline = now + CALL_TIMEOUT;
         let end = request.positions[installation.position_index];
         if let Some(Ok(interval)) = installation.replies.next()
             && state.store.install_requested_version(request, end, interval)

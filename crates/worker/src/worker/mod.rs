@@ -116,6 +116,7 @@ impl<H: Host> Worker<H> {
             assignment,
             readiness: Readiness::CatchingUp,
             expects_peer_versions: false,
+            peer_mismatches: Default::default(),
             commits: CommitPacer::new(config.max_apply_lag.as_u64(), now),
             disk_space: DiskSpaceMonitor::new(settings.worker_count, now),
             outbox: Outbox::default(),

@@ -196,7 +196,7 @@ impl<H: Host> Worker<H> {
             );
             problems.push(Problem::new("store_behind_log", Impact::NodeUnavailable, cause));
         }
-        if let Some(cause) = self.loader.get_archive_failure() {
+        if let Some(cause) = self.loader.get_lasting_failure() {
             problems.push(Problem::new("rebuild_failing", Impact::Degraded, cause));
         }
         if self.loader.get_deferral_cause() == Some(DISK_SPACE) {
@@ -222,7 +222,14 @@ impl<H: Host> Worker<H> {
                 format!("the disk of {} fails reads: {error}", self.data_directory.display());
             problems.push(Problem::new("page_disk_unreadable", Impact::Degraded, cause));
         }
-        if self.state.is_memory_exhausted(&self.io.host) {
+        if let page_count @ 1.. = self.state.store.get_usage().suspended_page_count {
+            let cause = format!(
+                "it cannot read the stored data of {page_count} changed pages, and keeps their \
+                 records until it can or they are repaired"
+            );
+            problems.push(Problem::new("page_replay_suspended", Impact::Degraded, cause));
+        }
+        if self.state.is_memory_full(&self.io.host) {
             let cause = "its index and history fill `memory_limit`, so it drops its oldest history \
                          to index the log; if this lasts, raise `memory_limit`";
             problems.push(Problem::new("page_memory_full", Impact::Degraded, cause));

@@ -38,7 +38,7 @@ impl<H: Host> Worker<H> {
     /// Returns whether the disk has caught up with background work, so that a transfer adds to
     /// neither the apply lag nor the writes that pause ingest.
     pub(super) fn can_install_pages(&self) -> bool {
-        self.state.store.can_ingest()
+        self.state.store.has_room_for_writes()
             && !self.state.disk_space.budget.is_exhausted()
             && self.io.host.get_background_backlog() < MAX_BACKGROUND_BACKLOG
     }

@@ -1,6 +1,7 @@
 //! A page server runs out of memory or disk space under load, and recovers without a restart.
 
 mod bursts;
+mod catch_up;
 mod memory_limit;
 mod shard_loads;
 mod truncations;
@@ -205,6 +206,35 @@ async fn history_that_fills_memory_stops_no_writer_if_the_archive_has_it() {
     scenario.assert_memory_within_limit().await;
     let page = scenario.client.get_page(PageId::new(3, 0), old_position).await.unwrap();
     assert!(page.expect("the page is written").contains(&6));
+}
+
+#[tokio::test]
+async fn history_that_fills_memory_is_kept_while_the_archive_is_unreachable() {
+    let mut scenario = start_with_memory(ByteSize::mib(52), LONG_HISTORY).await;
+    scenario.append_batch(&encode_write(PageId::new(3, 0), 0, &[6])).await;
+    crate::archive::wait_until_archived(&scenario.client, scenario.history.end).await;
+    let [archive, unmounted] =
+        ["archive", "unmounted"].map(|name| scenario.cluster.directory.path().join(name));
+    fs::rename(&archive, &unmounted).unwrap();
+    let batch = encode_versions();
+    let write_batches = async {
+        // About 100 of these batches fill the memory.
+        for _ in 0..200 {
+            scenario.writer.append(batch.clone()).await.unwrap();
+        }
+    };
+    let mount_archive = async {
+        wait_until("memory has stopped the writer", async || {
+            let problems = scenario.client.get_cluster_status().await.problems;
+            problems.iter().any(|entry| entry.problem.kind == "resource_exhausted").then_some(())
+        })
+        .await;
+        let status = scenario.wait_for_status("it answers", |_| true).await;
+        assert_eq!(status.oldest_readable, Position(0));
+        fs::rename(&unmounted, &archive).unwrap();
+    };
+    let both = async { tokio::join!(write_batches, mount_archive) };
+    timeout(2 * TIMEOUT, both).await.expect("writes did not resume");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ pub mod exhaustion;
 mod large_records;
 mod lineage;
 mod log_sources;
+mod overload;
 mod rebuilds;
 mod requests;
 mod stalled_clients;

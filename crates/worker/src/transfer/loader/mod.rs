@@ -46,6 +46,9 @@ const DROP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a load waits for spare capacity before it asks again.
 const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// This many copies from peers that fail in a row are a problem.
+const MIN_REPORTED_FAILURE_COUNT: usize = 3;
+
 enum Phase {
     /// The store has exactly the assigned shards.
     Idle,
@@ -74,6 +77,8 @@ pub(crate) struct ShardLoader {
     copied_shards: Vec<(ShardId, Position)>,
     admission: LoadAdmission,
     sources: SourceSelector,
+    /// The latest errors of the copies from peers since one last succeeded.
+    copy_failures: Vec<String>,
     /// The leader's status before the current load.
     leader: Box<ReplicaStatus>,
     next_plan_time: Instant,
@@ -96,6 +101,7 @@ impl ShardLoader {
             copied_shards: Vec::new(),
             admission: LoadAdmission::default(),
             sources: SourceSelector::default(),
+            copy_failures: Vec::new(),
             leader: Box::default(),
             next_plan_time: now,
             backoff: INITIAL_BACKOFF,
@@ -148,9 +154,11 @@ impl ShardLoader {
         self.admission.deferral.map(|(_, resource)| resource)
     }
 
-    /// Returns why the last load from the archive failed, or found no source, while shards are missing.
-    pub fn get_archive_failure(&self) -> Option<&String> {
-        self.sources.archive_failure.as_ref()
+    /// Returns why the last load from the archive failed or found no source, or else why copies from
+    /// peers keep failing, while shards are missing.
+    pub fn get_lasting_failure(&self) -> Option<&String> {
+        let copy_failure = self.copy_failures.get(MIN_REPORTED_FAILURE_COUNT - 1);
+        self.sources.archive_failure.as_ref().or(copy_failure)
     }
 
     /// Returns whether shards are missing while the cluster lacks copies, unlike in a rebalancing.
@@ -193,6 +201,13 @@ impl ShardLoader {
         };
         if let Phase::CopyingFromPeer(batch) = &self.phase {
             self.batch_shard_count = batch.compute_next_shard_count(context.now);
+            match &result {
+                Ok(_) => self.copy_failures.clear(),
+                Err(error) => {
+                    self.copy_failures.truncate(MIN_REPORTED_FAILURE_COUNT - 1);
+                    self.copy_failures.push(format!("copies from {} fail: {error}", batch.peer));
+                }
+            }
         }
         if let Err(error) = result {
             self.record_failure(&error, context);
@@ -335,7 +350,8 @@ impl ShardLoader {
         if let Some((start, shard_count)) = self.shortfall.take() {
             tracing::info!(worker = state.id.index, shard_count, elapsed = ?*now - start, "loaded shards");
         }
-        (self.sources, self.admission.deferral) = Default::default();
+        (self.sources, self.admission.deferral, self.copy_failures) = Default::default();
+        state.peer_mismatches = Default::default();
         self.backoff = INITIAL_BACKOFF;
         Phase::Idle
     }

@@ -1,5 +1,7 @@
 //! The scrub and the repair of retained versions, and the locks on a store's files.
 
+use std::os::unix::fs::FileExt;
+
 use surgepage_client::native::{Operation, encode_record};
 use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::page_server::GetFileSize;
@@ -170,6 +172,71 @@ async fn move_copies_no_damage_that_the_log_can_repair() {
     scenario.cluster.kill(SERVER);
     let page = scenario.cluster.connect().get_page(PAGE_ID, end).await;
     assert!(page.unwrap().unwrap()[..] == build_image(0));
+}
+
+#[tokio::test]
+async fn drain_waits_for_a_page_whose_bytes_are_briefly_wrong() {
+    let mut scenario = Scenario::start(1, SHORT_HISTORY).await;
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PAGE_ID, Operation::Image(&build_image(0))).unwrap();
+    scenario.history.end = scenario.writer.append(batch).await.unwrap().end;
+    scenario.wait_until_history_expires().await;
+    // Imported pages are in no log, so the page servers then cannot use it.
+    scenario.cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    damage_version(&scenario, ServerId(0), 0).await;
+    scenario.cluster.start_and_wait().await;
+    scenario.cluster.add_page_server(&ClusterLayout::default()).unwrap();
+    scenario.cluster.start(OTHER_SERVER).unwrap();
+    run_until_success(&scenario, &["servers", "add", "1"]).await;
+    scenario.client.call_leader(&ChangeServers::Drain(ServerId(0))).await.unwrap();
+    wait_until("the copy is refused", async || {
+        scenario.cluster.read_log(OTHER_SERVER).contains("is retried for 30 s").then_some(())
+    })
+    .await;
+
+    let path = scenario.get_data_directory().join("worker-0/images");
+    let mut damaged_image = build_image(0);
+    damaged_image[0] ^= 1;
+    let slot = fs::read(&path).unwrap().chunks(PAGE_SIZE).position(|image| image == damaged_image);
+    let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(&build_image(0), (slot.unwrap() * PAGE_SIZE) as u64).unwrap();
+    run_until_success(&scenario, &["servers", "drain", "0"]).await;
+    scenario.cluster.kill(SERVER);
+    let page = scenario.cluster.connect().get_page(PAGE_ID, scenario.history.end).await;
+    assert!(page.unwrap().unwrap()[..] == build_image(0));
+}
+
+#[tokio::test]
+async fn version_that_the_peer_has_dropped_is_read_and_repaired_from_the_archive() {
+    let mut scenario = Scenario::start_with(2, LONG_HISTORY, |config| {
+        config.page_servers[1].memory_limit = ByteSize::mib(52);
+        config.policy = "idle".to_owned();
+    })
+    .await;
+    let mut positions = Vec::new();
+    for version in 0..2 {
+        let mut batch = Vec::new();
+        encode_record(&mut batch, PAGE_ID, Operation::Image(&build_image(version))).unwrap();
+        scenario.append_batch(&batch).await;
+        positions.push(scenario.history.end);
+    }
+    let peer = WorkerId { server: ServerId(1), index: 0 };
+    let batch = (0..1000).map(|block| encode_write(PageId::new(3, block), 0, &[1]));
+    let mut batch = batch.collect::<Vec<_>>().concat();
+    encode_record(&mut batch, PageId::new(3, 0), Operation::Truncate).unwrap();
+    wait_until("the peer drops the version", async || {
+        scenario.append_batch(&batch.repeat(5)).await;
+        let status = scenario.client.call_worker(peer, &GetServerStatus {}).await.ok()?;
+        (status.workers[0].oldest_readable > positions[1]).then_some(())
+    })
+    .await;
+    damage_version(&scenario, ServerId(0), 0).await;
+    scenario.cluster.start_and_wait().await;
+    let page = scenario.client.get_page(PAGE_ID, positions[0]).await;
+    assert!(page.unwrap().unwrap()[..] == build_image(0));
+    let position = positions[0];
+    wait_until("the version is repaired", async || read_own_copy(&scenario, position).await).await;
+    assert_versions_are_intact(&scenario, &positions).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,62 @@
+//! Decides when the copy of a shard may replace its only source's pages with damage markers.
+//!
+//! The source may drop the shard after that copy, although its disk only returned wrong bytes for a
+//! while. So each page must have failed in every attempt for [`MARKER_DELAY`]. An attempt reads the
+//! whole shard, so the delays of its pages run at the same time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use surgepage_format::PageId;
+use surgepage_protocol::shard::ShardId;
+
+use super::step::TransferError;
+
+const MARKER_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct MismatchTimer {
+    /// The pages that failed in each shard's last attempt, with the end of their first failed one.
+    mismatch_times: BTreeMap<ShardId, BTreeMap<PageId, Instant>>,
+}
+
+impl MismatchTimer {
+    /// Takes the damaged pages of a finished attempt to copy `shard`, and fails unless it may be kept.
+    pub(super) fn check_copy(
+        &mut self,
+        shard: ShardId,
+        page_ids: BTreeSet<PageId>,
+        now: Instant,
+    ) -> Result<(), TransferError> {
+        let earlier_times = self.mismatch_times.remove(&shard).unwrap_or_default();
+        let get_entry = |page_id| (page_id, earlier_times.get(&page_id).copied().unwrap_or(now));
+        let times = BTreeMap::from_iter(page_ids.into_iter().map(get_entry));
+        let Some((&page_id, _)) = times.iter().find(|(_, time)| now - **time < MARKER_DELAY) else {
+            return Ok(());
+        };
+        self.mismatch_times.insert(shard, times);
+        Err(TransferError::RecentMismatch(page_id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "only differences from this instant matter")]
+    fn each_page_must_fail_in_every_attempt_for_the_whole_delay() {
+        let (mut timer, start) = (MismatchTimer::default(), Instant::now());
+        let mut is_kept = |seconds, blocks: &[u32]| {
+            let page_ids = blocks.iter().map(|block| PageId::new(1, *block)).collect();
+            timer.check_copy(ShardId(0), page_ids, start + Duration::from_secs(seconds)).is_ok()
+        };
+        assert!(!is_kept(0, &[1, 2]));
+        assert!(!is_kept(20, &[1]));
+        assert!(!is_kept(40, &[1, 2]));
+        assert!(!is_kept(69, &[1, 2]));
+        assert!(is_kept(70, &[1, 2]));
+        assert!(!is_kept(71, &[1]));
+        assert!(is_kept(72, &[]));
+    }
+}
