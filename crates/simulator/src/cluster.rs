@@ -103,7 +103,7 @@ impl Cluster {
                 ForcedRecovery::Finished
             },
             postponed_recovery: None,
-            moves_shards: world.random.bool(),
+            moves_shards: world.random.bool() || keeps_leader,
             log: LogChecker::new(world.config.start_position),
             archive_objects: ArchiveObjects::new(seed, world.config.start_position),
             faults: FaultInjector::new(moves_replica, &mut world),
@@ -285,7 +285,10 @@ impl Cluster {
     fn run_operator(&mut self) {
         let Self { world, replicas, servers, log, pages, .. } = self;
         world.schedule_within(0..400_000, Event::Tick(Address::Operator));
-        propose_next_map(replicas, self.moves_shards && world.now < self.fault_phase_end, world);
+        // Only a map that the survivor lacks makes a recovery reuse its version.
+        let is_diverging = matches!(self.forced_recovery, ForcedRecovery::Diverging { .. });
+        let may_start_moves = self.moves_shards && world.now < self.fault_phase_end;
+        propose_next_map(replicas, may_start_moves, if is_diverging { 0.5 } else { 0.05 }, world);
         if !self.forced_recovery.is_running() {
             log.archived = pages.saved;
         }

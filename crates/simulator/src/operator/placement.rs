@@ -13,14 +13,20 @@ use crate::world::{Address, World};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Proposes the next map to each leader. With `may_start_moves`, it sometimes changes the servers.
-pub fn propose_next_map(replicas: &[ReplicaMachine], may_start_moves: bool, world: &mut World) {
+/// Proposes the next map to each leader. With `may_start_moves`, it changes the servers with
+/// `change_probability`.
+pub fn propose_next_map(
+    replicas: &[ReplicaMachine],
+    may_start_moves: bool,
+    change_probability: f64,
+    world: &mut World,
+) {
     for (index, machine) in replicas.iter().enumerate() {
         let Some(leader) = machine.get_replica().filter(|replica| replica.is_leader()) else {
             continue;
         };
         let Some(map) = &decode_newer_map(leader, 0) else { continue };
-        let next_map = if may_start_moves && world.draw_bool(0.05) {
+        let next_map = if may_start_moves && world.draw_bool(change_probability) {
             change_random_server(map, world)
         } else {
             plan_next_map(map, &build_planner_input(leader, map, may_start_moves, world))
