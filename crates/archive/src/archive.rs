@@ -39,6 +39,9 @@ pub(crate) struct Identity {
     pub import_source: Option<String>,
     /// Where the archived log begins, if the archive was created for a running cluster.
     pub first_archived: Option<Position>,
+    /// Whether `first_archived` is `start_position` in a cluster that is known to have no import.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_whole_log: bool,
     /// A random id in every other object. Format version 1 has none.
     pub archive_id: Option<Uuid>,
     /// A time by which the log had reached its first archived position. Up to 0.2.0, there is none.
@@ -54,7 +57,7 @@ pub(crate) struct Identity {
 impl Identity {
     /// Returns whether a shard without a snapshot is known to be empty at `start_position`.
     pub fn starts_empty(&self) -> bool {
-        self.import_source.is_none() && self.first_archived.is_none()
+        self.import_source.is_none() && (self.first_archived.is_none() || self.has_whole_log)
     }
 }
 
@@ -122,14 +125,16 @@ impl Archive {
     }
 
     /// Claims an unused prefix for a running cluster, whose log is archived from `start` on. The
-    /// archive can restore nothing until every shard has a snapshot.
+    /// archive can restore nothing until every shard has a snapshot, unless that log has every page.
     pub async fn create_at(config: &ClusterConfig, start: Position) -> Result<(), ArchiveError> {
         let archive = Self::connect(config, true).await?;
         if archive.find_body(&IDENTITY_PATH.into()).await?.is_some() {
             let url = archive.config.url;
             return Err(ArchiveError::Invalid(format!("there is already an archive at {url}")));
         }
-        let identity = Identity { first_archived: Some(start), ..archive.identity.clone() };
+        let has_whole_log = start == config.start_position && config.is_imported == Some(false);
+        let identity =
+            Identity { first_archived: Some(start), has_whole_log, ..archive.identity.clone() };
         archive.create_identity(identity.clone()).await?;
         Self { identity, ..archive }.check_identity().await
     }
@@ -220,6 +225,7 @@ impl Archive {
             shard_count: cluster.shard_count,
             import_source: None,
             first_archived: None,
+            has_whole_log: false,
             archive_id: Some(Uuid::new_v4()),
             creation_time: Some(SystemTime::now()),
             indexes_objects: true,

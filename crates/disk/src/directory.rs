@@ -44,7 +44,7 @@ pub enum DirectoryError {
     /// The directory has data, but nothing says whose.
     #[error(
         "data directory {path} holds {file_name} but no {IDENTITY_FILE}, so its owner is unknown. \
-         Restore {IDENTITY_FILE}, or start on an empty directory"
+         Restore {IDENTITY_FILE}, or move the directory aside, since it may be the last copy"
     )]
     MissingIdentity { path: PathBuf, file_name: String },
     /// The directory belongs to another cluster, node or release.

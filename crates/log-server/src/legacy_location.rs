@@ -48,7 +48,7 @@ impl LegacyLocation {
         if let Some(cause) = cause {
             let reason = format!(
                 "it cannot be upgraded, because {cause}; run it with release 0.2.0 until it serves, \
-                 or start on an empty directory"
+                 or, if the other replicas serve the log, move the directory aside"
             );
             return Err(LogServerError::Damaged { path: directory.get_path().to_owned(), reason });
         }

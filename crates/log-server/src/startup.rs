@@ -65,7 +65,8 @@ pub(crate) async fn open_log(
     let is_used = recovered.vote.term > Term(0) || recovered.get_end().index > 0;
     if is_used && !has_settings {
         return Err(build_refusal(format!(
-            "{SETTINGS_FILE} is missing; put it back, or start on an empty directory"
+            "{SETTINGS_FILE} is missing; put it back or, if the other replicas serve the log, move \
+             the directory aside"
         )));
     }
     if has_settings && !storage.has_vote_file()? {
@@ -98,7 +99,7 @@ pub(crate) async fn open_log(
                 Some(start) => {
                     format!("add --accept-loss-before {start} to continue without that part")
                 }
-                None => "use `surgepage restore` or an empty directory".to_owned(),
+                None => "keep the files, and use `surgepage restore`".to_owned(),
             };
             return Err(build_refusal(format!(
                 "{damage}, and no leader of this log answers; put the file back, or start the \

@@ -105,8 +105,12 @@ pub(crate) fn start_witness(handle: &LogHandle) -> Result<(), LogServerError> {
             handle.step_replica(|driver| driver.replica.set_log_creation(creation));
             tokio::spawn(report_missing_log(handle.clone(), problem));
         }
-    } else if read_witness(&path)?.is_some_and(|text| text != describe_log(handle).as_bytes()) {
-        return build_refusal(describe_missing_log(&path));
+    } else if let Some(text) = read_witness(&path)? {
+        if text != describe_log(handle).as_bytes() {
+            return build_refusal(describe_missing_log(&path));
+        }
+        // The disk may be a copy from before the first writer, which must create no second archive.
+        handle.step_replica(|driver| driver.replica.set_log_creation(LogCreation::Refused));
     }
     handle.step_replica(|driver| driver.replica.set_witness_pending(true));
     tokio::spawn(maintain_witnesses(handle.clone(), path));

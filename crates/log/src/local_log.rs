@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use surgepage_format::{Position, combine_checksums, compute_checksum};
 use surgepage_protocol::ReplicaId;
+use surgepage_protocol::lineage::Lineage;
 
 use crate::entry::{Entry, LogPoint};
 use crate::fanout::LogProgress;
@@ -212,7 +213,8 @@ impl LocalLog {
     /// Returns the state after every entry, committed or not.
     pub(crate) fn compute_end_state(&self) -> LogState {
         let mut state = self.state.clone();
-        self.entries.iter().for_each(|entry| state.apply_entry(entry));
+        let committed_count = (self.commit.index - self.cache_start.index) as usize;
+        self.entries.range(committed_count..).for_each(|entry| state.apply_entry(entry));
         state
     }
 
@@ -259,6 +261,37 @@ impl LocalLog {
             Some(start) => self.submit_segment_start(start),
             None => self.start_segment(false),
         }
+    }
+
+    /// Returns the state after `last_index`, if the current segment's snapshot and the entries in memory
+    /// give it, and no write is in flight.
+    pub(crate) fn compute_earlier_state(&self, last_index: u64) -> Option<LogState> {
+        let start = self.segment_start.as_ref().filter(|_| self.pending_writes.is_empty())?;
+        let mut state: LogState = postcard::from_bytes(&start.snapshot).ok()?;
+        if state.index.max(start.previous.index) > last_index {
+            return None;
+        }
+        let start = ReadStart::AfterIndex(start.commit.index);
+        self.read_cached(start, last_index, usize::MAX)?
+            .iter()
+            .for_each(|entry| state.apply_entry(entry));
+        Some(state)
+    }
+
+    /// Removes the entries after `end`, although they are committed. `state` is that at `end`.
+    pub(crate) fn rewind_commit(&mut self, end: LogPoint, state: LogState) {
+        if end.index < self.commit.index {
+            (self.commit, self.state) = (end, state);
+        }
+        self.discard_entries(end.index);
+    }
+
+    /// Returns the end of the last term that has written a record or begun the epoch, if it is in memory.
+    pub(crate) fn find_last_writing_term_end(&self, lineage: &Lineage) -> Option<LogPoint> {
+        let origin = lineage.find_origin(self.get_end().position);
+        let term = lineage.get_epoch_start()?.term.max(origin.unwrap_or_default().term);
+        let mut ends = self.entries.iter().rev().map(|entry| entry.end).chain([self.cache_start]);
+        ends.find(|end| end.term <= term)
     }
 
     /// Replaces the log with an empty one that ends at the committed boundary `start`.

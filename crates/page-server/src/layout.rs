@@ -58,7 +58,8 @@ impl ServerMetadata {
         directory.read_metadata(METADATA_FILE)?.ok_or_else(|| {
             let path = directory.get_path().display();
             let message = format!(
-                "{path} has no {METADATA_FILE}. Restore it, or start on an empty directory"
+                "{path} has no {METADATA_FILE}. Restore it. If other copies or the archive have its \
+                 shards, you can instead move the directory aside"
             );
             io::Error::new(io::ErrorKind::NotFound, message)
         })

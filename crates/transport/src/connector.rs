@@ -106,7 +106,7 @@ impl Connector {
             return Err(ServiceError::SettingsMismatch {
                 reason: format!(
                     "this node has {own_setting}, but {node} has {peer_setting}; \
-                 correct the outdated cluster.toml, and start its node on an empty directory"
+                 correct the outdated cluster.toml, and move its node's data directory aside"
                 ),
             });
         }

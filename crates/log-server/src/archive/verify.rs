@@ -6,7 +6,7 @@ use surgepage_archive::{Archive, ArchiveError, LogChecksums, SegmentBuilder, Sto
 use surgepage_format::Position;
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{ReadError, ReadStart};
-use surgepage_log::{ArchiveEvent, OTHER_OWNER_CAUSE, Replica};
+use surgepage_log::{ArchiveEvent, LogCreation, OTHER_OWNER_CAUSE, Replica};
 use surgepage_protocol::Epoch;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
@@ -45,8 +45,8 @@ pub(super) enum UploadError {
     )]
     LostLog(Position),
     #[error(
-        "the archive's pages were imported after this log had started; start every node on an \
-         empty directory, or configure this log's own archive"
+        "the archive's pages were imported after this log had started; configure this log's own \
+         archive, or give up its records and move every node's directory aside"
     )]
     LateImport,
     #[error("{OTHER_OWNER_CAUSE}")]
@@ -262,8 +262,11 @@ pub(super) async fn check_owner(
 async fn open_or_create_archive(handle: &LogHandle) -> Result<Archive, ArchiveError> {
     let config = handle.get_config();
     loop {
-        let (is_leader, is_unused) =
-            handle.inspect_replica(|replica| (replica.is_leader(), replica.is_log_unused()));
+        let (is_leader, is_unused) = handle.inspect_replica(|replica| {
+            let is_empty = replica.get_log().get_end().index == 0;
+            let has_witness = replica.get_log_creation() == LogCreation::Refused;
+            (replica.is_leader(), is_empty || (replica.is_log_unused() && !has_witness))
+        });
         if is_leader && is_unused {
             return Archive::open_or_create(config).await;
         }

@@ -99,6 +99,9 @@ impl Consensus {
     }
 
     pub(super) fn handle_replicate(&mut self, leader: ReplicaId, mut replicate: Replicate) {
+        if replicate.previous.position > self.log.get_end().position {
+            self.leave_stopped_log();
+        }
         let mut follower = match std::mem::replace(&mut self.role, Role::Leaderless) {
             Role::Follower(follower) => follower,
             _ => Follower { leader, ..Follower::default() },

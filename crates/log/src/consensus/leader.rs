@@ -232,6 +232,8 @@ impl Consensus {
         (peer.trust, peer.stated_proof, peer.last_reply_time) = (trust, proof, self.now);
         (peer.counted_trust, peer.conflicting_commit) = (counted_trust, None);
         peer.lost_tail_end = lost_tail_end;
+        peer.has_longer_log =
+            matches!(*body, Body::Reject { log_end, .. } if log_end.position > leader_end.position);
         let previous_index = peer.durable_index;
         match *body {
             Body::Acknowledge { durable_index, has_space } if durable_index <= leader_end.index => {
@@ -254,6 +256,12 @@ impl Consensus {
         }
         if peer.durable_index > previous_index || !peer.stream.awaits_large_message() {
             peer.last_progress_time = self.now;
+        }
+        if peer.has_longer_log {
+            let peers = leader.iterate_live_peers(self.now).filter(|peer| peer.has_longer_log);
+            if 2 * peers.count() > self.peer_ids.len() + 1 {
+                self.leave_stopped_log();
+            }
         }
     }
 

@@ -12,6 +12,7 @@ mod peer;
 mod proof;
 pub mod quorum;
 mod recovery;
+mod stopped_log;
 #[cfg(test)]
 mod tests;
 
@@ -199,6 +200,7 @@ impl Consensus {
     }
 
     pub fn handle_tick(&mut self) {
+        self.mark_lost_records();
         if self.is_leader() {
             self.check_leadership();
         } else if self.now >= self.election_deadline && !self.is_suspended {

@@ -35,6 +35,8 @@ pub(super) struct Peer {
     pub stated_proof: DiskProof,
     /// The end of its committed log, if the leader's log lacks that entry.
     pub conflicting_commit: Option<LogPoint>,
+    /// Whether its log has records after the leader's end.
+    pub has_longer_log: bool,
     /// The end of its log, if [`super::Consensus::has_lost_tail`].
     pub lost_tail_end: Option<LogPoint>,
     /// The first index that was created after `incarnation` became known.
@@ -59,6 +61,7 @@ impl Peer {
             counted_trust: DiskTrust::Stale,
             stated_proof: DiskProof::default(),
             conflicting_commit: None,
+            has_longer_log: false,
             lost_tail_end: None,
             proof_index: 0,
             has_space: true,

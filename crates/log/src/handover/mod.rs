@@ -36,6 +36,9 @@ const LINK_FAULT_LIFETIME: Duration = Duration::from_secs(3);
 
 const WRITER_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// A leader may take this much longer than a follower to check the archive.
+const NOT_SERVING_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Each leader change or attempt within this time doubles the wait for the next handover.
 const BACKOFF_WINDOW: Duration = Duration::from_secs(600);
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
@@ -60,6 +63,8 @@ pub enum HandoverCause {
     /// Its hypervisor withholds much more CPU time than a follower's. Unlike a busy CPU, that does
     /// not move with the leadership.
     SlowCpu,
+    /// It takes no requests, as without its archive, and a follower would.
+    NotServing,
 }
 
 #[derive(Default)]
@@ -73,6 +78,8 @@ pub(crate) struct HandoverPolicy {
     /// When the process was last short of CPU.
     overload_time: Duration,
     last_writer_time: Duration,
+    /// When the replica last took requests, or did not lead.
+    pub serving_time: Duration,
     /// Each peer's latest observations, with their arrival time.
     observations: BTreeMap<ReplicaId, (Duration, LeaderHealth)>,
     /// The latest term whose leader was known.
@@ -185,6 +192,10 @@ impl HandoverPolicy {
             let is_witness = |peer: &_| self.find_observation(now, *peer).is_some_and(has_observed);
             Vec::from_iter(peers.iter().copied().filter(is_witness))
         };
+        let witnesses = list_witnesses(&|health| health.accepts_requests);
+        if !witnesses.is_empty() && now - self.serving_time >= NOT_SERVING_TIMEOUT {
+            return Some((HandoverCause::NotServing, witnesses));
+        }
         let witnesses = list_witnesses(&|health| {
             let percents = self.granted_cpu_percent.zip(health.granted_cpu_percent);
             percents.is_some_and(|(own, other)| own < other / MIN_GRANTED_CPU_RATIO)

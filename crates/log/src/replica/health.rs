@@ -61,6 +61,7 @@ impl Replica {
         let granted_cpu_percent = self.handover.granted_cpu_percent;
         LeaderHealth {
             commit_index: self.get_log().get_commit().index,
+            accepts_requests: self.gate.verdict.accepts_requests(),
             granted_cpu_percent,
             ..health
         }

@@ -59,7 +59,8 @@ impl ReportedLoss {
 fn describe_lost_commit((follower, commit): (ReplicaId, LogPoint)) -> Problem {
     let cause = format!(
         "log replica {follower} holds saved log up to position {} that the leader lacks; keep its \
-         files, and put back the other replicas' current disks, or run `log force-recover`",
+         files, and put back the other replicas' current disks, or run `log force-recover`. If \
+         most replicas hold that log, stop the leader instead, and run `log recover`",
         commit.position
     );
     Problem::new("log_replica_ahead_of_log", Impact::Diverged, cause)

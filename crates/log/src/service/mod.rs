@@ -231,7 +231,8 @@ impl LeaderService {
     }
 
     pub fn get_next_poll_time(&self, consensus: &Consensus) -> Option<Duration> {
-        let admission_time = self.admission.limiter.get_next_poll_time(consensus.get_time());
+        let admission_time = (self.admission.limiter.get_next_poll_time(consensus.get_time()))
+            .filter(|_| !self.has_loss_evidence());
         [admission_time, self.proposer.get_seal_time(consensus)].into_iter().flatten().min()
     }
 
@@ -468,7 +469,8 @@ impl LeaderService {
         let commit_index = consensus.log.get_commit().index;
         self.divergence_proof_index.take_if(|index| *index <= commit_index);
         self.proposer.commit_latency.record_commit(consensus.get_time(), commit_index);
-        if self.is_active(consensus) && !is_fenced {
+        // No record follows the evidence of a loss. The appends that wait end with the term.
+        if self.is_active(consensus) && !is_fenced && !self.has_loss_evidence() {
             self.admission.admit_appends(&mut self.proposer, consensus);
         }
         self.proposer.seal_due_entry(consensus, is_fenced);

@@ -85,6 +85,9 @@ pub struct VoteRecord {
     /// The first epoch of the log that has proven it, or 0. Only the mark stores it.
     #[serde(skip)]
     pub first_epoch: Epoch,
+    /// Whether the log has committed evidence of lost records. Only the mark stores it.
+    #[serde(skip)]
+    pub has_lost_records: bool,
 }
 
 /// The contents of the vote file.
@@ -113,6 +116,8 @@ pub(super) struct HighWaterMark {
     pub proof: DiskProof,
     /// [`VoteRecord::first_epoch`].
     pub first_epoch: Epoch,
+    /// [`VoteRecord::has_lost_records`].
+    pub has_lost_records: bool,
 }
 
 impl MetadataRecord for HighWaterMark {

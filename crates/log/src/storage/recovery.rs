@@ -106,11 +106,9 @@ impl LogStorage {
         }
         storage.restore_batch_checksums(&mut recovered);
         let mark = HighWaterMark::decode_record(&storage.disk.read_mark()?)?;
-        // A log that began on the empty mount point has left a mark that says nothing about this disk.
+        let mark = storage.select_mark(&recovered, vote_file, mark)?;
         let first_epoch = recovered.compute_lineage().get_first_epoch();
-        let mark = mark.filter(|mark| {
-            first_epoch == ANY_EPOCH || [ANY_EPOCH, first_epoch].contains(&mark.first_epoch)
-        });
+        recovered.vote.has_lost_records = mark.is_some_and(|mark| mark.has_lost_records);
         recovered.vote.first_epoch =
             mark.filter(|mark| mark.first_epoch == first_epoch).map_or(ANY_EPOCH, |_| first_epoch);
         let end_damage = storage.find_missing_end(&recovered, vote_file, mark)?;
@@ -128,11 +126,39 @@ impl LogStorage {
         if log_term > recovered.vote.term {
             (recovered.vote.term, recovered.vote.voted_for) = (log_term, None);
         }
-        let is_empty = vote_file.is_none() && recovered.segment_start.is_none();
+        // A start on an empty directory writes a vote file, and leaves the mark of the previous disk.
+        let is_unused = |file: VoteFile| {
+            file.vote.trust == DiskTrust::Stale
+                && file.cluster_id.is_some()
+                && file.newest_segment.is_none()
+        };
+        let is_empty = vote_file.is_none_or(is_unused) && recovered.segment_start.is_none();
         let earlier_damage = vote_file.and_then(|file| file.damage);
         recovered.damage =
             storage.find_missing_start()?.or(earlier_damage).or(end_damage.filter(|_| !is_empty));
         Ok((Arc::new(storage), recovered))
+    }
+
+    /// Returns `mark`, unless another disk has left it on this host, and it says nothing about this one.
+    /// The disk is then unproven, as after a reboot.
+    fn select_mark(
+        &self,
+        recovered: &RecoveredLog,
+        vote_file: Option<VoteFile>,
+        mark: Option<HighWaterMark>,
+    ) -> Result<Option<HighWaterMark>, StorageError> {
+        let (Some(own), end) = (mark, recovered.get_end()) else { return Ok(None) };
+        let first_epoch = recovered.compute_lineage().get_first_epoch();
+        // A log may have begun on the empty mount point.
+        let is_of_other_log =
+            first_epoch != ANY_EPOCH && ![ANY_EPOCH, first_epoch].contains(&own.first_epoch);
+        // The mark follows each vote before any entry of its term is written.
+        let has_run_elsewhere = end.term > own.vote.term;
+        let is_at_or_after_mark = end.term == own.vote.term && end.index >= own.last_index;
+        // Older disks have stopped the log, and the operator has put back the current ones.
+        let is_replaced = (is_at_or_after_mark || own.has_lost_records)
+            && self.find_missing_end(recovered, vote_file, mark)?.is_some();
+        Ok(mark.filter(|_| !(is_of_other_log || has_run_elsewhere || is_replaced)))
     }
 
     /// Compares `recovered` with what the newest segment, the vote file and the mark say of its end.
@@ -241,6 +267,7 @@ impl LogStorage {
             last_index,
             proof: vote.proof,
             first_epoch: vote.first_epoch,
+            has_lost_records: vote.has_lost_records,
         };
         let damage =
             recovered.damage.filter(|damage| !matches!(damage, LogDamage::MissingStart { .. }));

@@ -101,6 +101,7 @@ impl SegmentWriter {
     fn write_vote(&mut self, vote: VoteRecord) -> io::Result<()> {
         (self.mark.vote, self.mark.proof, self.mark.first_epoch) =
             (vote, vote.proof, vote.first_epoch);
+        self.mark.has_lost_records = vote.has_lost_records;
         self.damage.take_if(|_| vote.trust != DiskTrust::Stale);
         let newest_segment = (self.storage.lock_catalog().segments.back())
             .map(|newest| (newest.file, newest.record.get_version()));

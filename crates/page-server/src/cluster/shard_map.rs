@@ -87,7 +87,7 @@ pub(crate) async fn follow_shard_map(
 
 async fn install_map(server: &Server, map: ShardMap, metadata: &mut ServerMetadata) {
     if let Err(reason) = map.check_shard_count(server.config.shard_count) {
-        return tracing::error!("{reason}; correct it and empty the data directory");
+        return tracing::error!("{reason}; correct it, and restart");
     }
     let is_newer = map.version > metadata.shard_map_version;
     if let Err(error) = store_map(server, &map, metadata) {

@@ -47,8 +47,8 @@ pub(crate) fn check_mismatch_markers(server: &Server) -> Result<(), ServerError>
         if fs::exists(&path)? {
             return Err(io::Error::other(format!(
                 "the store of {}, from release 0.1.0, differs from another copy, the archive or \
-                 the log, so one of them belongs to another log or lacks pages. Start that one's \
-                 server on an empty directory. If this store is the right one, delete {}",
+                 the log, so one of them belongs to another log or lacks pages. Move that one's \
+                 directory aside. If this store is the right one, delete {}",
                 worker.id,
                 path.display()
             ))

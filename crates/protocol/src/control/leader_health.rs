@@ -51,6 +51,8 @@ pub struct LeaderHealth {
     pub term: Term,
     /// Whether it has lost the leader of that term. From the leader itself, this is a resignation.
     pub is_leaderless: bool,
+    /// Whether it would take requests as the leader. Release 0.3.0 does not say.
+    pub accepts_requests: bool,
     /// Whether its link to the leader loses packets, or is much slower than those to a majority.
     pub is_link_slow: bool,
     /// Whether several writing clients reach it, but not the leader.

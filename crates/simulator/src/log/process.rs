@@ -113,5 +113,6 @@ fn get_counter_name(cause: HandoverCause) -> &'static str {
         HandoverCause::SlowLink => "handover: slow link",
         HandoverCause::SlowDisk => "handover: slow disk",
         HandoverCause::SlowCpu => "handover: slow CPU",
+        HandoverCause::NotServing => "handover: not serving",
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surgepage_log::{HoldReason, RefusalReason, Verdict};
+use surgepage_log::{HEALTH_PROBE_INTERVAL, HoldReason, LinkSample, RefusalReason, Verdict};
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::{Epoch, ReplicaId};
 
@@ -313,6 +313,66 @@ fn only_replica_commits_its_move_and_stops() {
             assert_eq!(site.get_epoch(), epoch);
         });
     }
+}
+
+#[test]
+fn only_replica_returns_to_a_host_that_has_its_earlier_mark() {
+    run_scenario(1, true, |site| {
+        let (epoch, first_config) = (site.get_epoch(), site.config.clone());
+        let mark = site.hosts[0].disk.lock_state().mark.clone();
+        for config in [site.edit_addresses([0]), first_config] {
+            site.replace_replica(&config, 0).unwrap();
+            let old_host = site.members[0];
+            site.stop_process(old_host);
+            site.members[0] = site.add_host(&config, 0, Some(old_host));
+            if old_host != 0 {
+                site.hosts[site.members[0]].disk.lock_state().mark.clone_from(&mark);
+            }
+            site.start_process(site.members[0]);
+            site.wait_until_healthy();
+        }
+        assert_eq!(site.get_epoch(), epoch);
+    });
+}
+
+#[test]
+fn empty_directories_begin_a_log_after_a_restart_beside_the_old_marks() {
+    run_scenario(3, false, |site| {
+        let epoch = site.get_epoch();
+        site.stop_hosts(&[0, 1, 2]);
+        site.hosts.iter().for_each(|host| host.disk.lock_state().files.clear());
+        site.checker.accept_loss(epoch, Default::default());
+        for _ in 0..2 {
+            site.restart_hosts(&[0, 1, 2]);
+        }
+    });
+}
+
+#[test]
+fn leader_without_its_archive_hands_over_to_a_follower_that_serves() {
+    run_scenario(3, true, |site| {
+        site.move_all_at_once();
+        let members = site.members.clone();
+        site.set_archive_reachable(false);
+        let find_leader = |site: &Site| {
+            members.iter().copied().find(|index| site.get_replica(*index).unwrap().is_leader())
+        };
+        site.run_until("a replica leads", |site| find_leader(site).is_some());
+        let leader = find_leader(site).unwrap();
+        members.iter().for_each(|index| site.hosts[*index].reaches_archive = *index != leader);
+        let append_count = site.count_appends(&members);
+        for _ in 0..200 {
+            for &follower in members.iter().filter(|index| **index != leader) {
+                let (id, replica) = (site.hosts[follower].id, site.get_replica(follower).unwrap());
+                let health = replica.assess_leader();
+                let sample = LinkSample::default();
+                site.get_replica_mut(leader).unwrap().handle_probe_reply(id, sample, health);
+            }
+            site.run_for(HEALTH_PROBE_INTERVAL);
+        }
+        assert!(site.count_appends(&members) > append_count);
+        site.set_archive_reachable(true);
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use surgepage_format::Position;
 use surgepage_log::{GateRecord, TICK_INTERVAL};
+use surgepage_protocol::control::log::LOST_RECORDS_PROBLEM;
 use surgepage_protocol::lineage::ANY_EPOCH;
 use surgepage_protocol::{Epoch, ServerId};
 
@@ -219,6 +220,17 @@ impl Run {
         members[..older_count].iter().map(|index| (*index, current[*index].clone())).collect()
     }
 
+    fn put_back_directories(&mut self, directories: BTreeMap<usize, Directory>, is_reboot: bool) {
+        for (index, directory) in directories {
+            self.mount_directory(index, directory);
+            self.restart_replica(index, is_reboot);
+        }
+    }
+
+    fn has_recorded_loss(&self) -> bool {
+        self.list_problems().iter().any(|problem| problem.kind == LOST_RECORDS_PROBLEM)
+    }
+
     fn run_to_end(mut self) -> BTreeMap<&'static str, u64> {
         self.write_history();
         let current_directories = self.roll_back_majority();
@@ -252,10 +264,9 @@ impl Run {
             self.check_batches();
         } else if current_directories.len() == self.site.members.len() && self.site.random.bool() {
             self.site.record_event("current disks put back");
-            for (index, directory) in current_directories {
-                self.mount_directory(index, directory);
-                self.restart_replica(index, true);
-            }
+            // A mark contradicts no other disk once the log has recorded its loss.
+            let is_reboot = !self.has_recorded_loss() || self.site.random.bool();
+            self.put_back_directories(current_directories, is_reboot);
             // What the older disks have acknowledged is a fork, which the operator gives up.
             self.batches = earlier_batches;
             self.workers.iter_mut().for_each(Worker::restart_process);
@@ -285,4 +296,35 @@ fn rollback_of_a_majority_stops_the_log_and_its_remedies_lose_no_further_record(
     ] {
         assert!(counters.contains_key(name), "no seed reached {name:?}");
     }
+}
+
+#[test]
+fn current_disks_continue_beside_a_replica_that_has_followed_the_older_ones() {
+    (0..48).into_par_iter().for_each(|seed| {
+        let mut run = Run::new(seed);
+        let members = run.site.members.clone();
+        let (majority, minority) = members.split_at(members.len() / 2 + 1);
+        run.run_for(SETTLING_DURATION);
+        run.copy_disks();
+        minority.iter().for_each(|index| run.site.stop_process(*index));
+        // After many elections, the lost log can have a higher term than the stopped one.
+        for _ in 0..seed % 2 * 100 {
+            let leader = majority.iter().find(|index| {
+                run.site.get_replica(**index).is_some_and(|replica| replica.is_leader())
+            });
+            leader.into_iter().for_each(|index| run.restart_replica(*index, false));
+            run.run_for(Duration::from_millis(400));
+        }
+        run.check_batches();
+        let current = run.read_directories().into_iter().enumerate().take(majority.len()).collect();
+        let older = run.copies.0.clone().into_iter().enumerate().take(majority.len()).collect();
+        run.put_back_directories(older, true);
+        minority.iter().for_each(|index| run.restart_replica(*index, true));
+        run.run_for(SETTLING_DURATION);
+        assert!(run.has_recorded_loss(), "seed {seed}: {:#?}", run.describe_state());
+        run.put_back_directories(current, seed % 4 < 2);
+        run.workers.iter_mut().for_each(Worker::restart_process);
+        run.run_for(SETTLING_DURATION);
+        run.check_batches();
+    });
 }

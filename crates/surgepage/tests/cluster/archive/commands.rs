@@ -185,7 +185,9 @@ async fn online_import_leaves_the_pages_under_a_trailing_hole() {
 
 #[tokio::test]
 async fn range_starts_at_a_batch_end_if_a_snapshot_ends_inside_a_batch() {
-    let cluster = TestCluster::create(ClusterLayout::default(), |config| config.shard_count = 1);
+    let cluster = TestCluster::create(ClusterLayout::default(), |config| {
+        (config.shard_count, config.is_imported) = (1, None)
+    });
     Archive::create_at(cluster.get_config(), Position(0)).await.unwrap();
     let archive = Archive::open(cluster.get_config()).await.unwrap();
     let mut uploader = LogUploader::new(archive.clone(), Position(0));
@@ -228,7 +230,9 @@ async fn subscription_before_the_archived_log_is_told_its_start() {
 
 #[tokio::test]
 async fn range_starts_after_a_damaged_segment_that_holds_the_oldest_position() {
-    let cluster = TestCluster::create(ClusterLayout::default(), |config| config.shard_count = 1);
+    let cluster = TestCluster::create(ClusterLayout::default(), |config| {
+        (config.shard_count, config.is_imported) = (1, None)
+    });
     Archive::create_at(cluster.get_config(), Position(0)).await.unwrap();
     let archive = Archive::open(cluster.get_config()).await.unwrap();
     let mut uploader = LogUploader::new(archive.clone(), Position(0));

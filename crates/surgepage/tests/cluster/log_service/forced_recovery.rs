@@ -313,6 +313,55 @@ async fn log_recovers_without_its_lost_archive() {
 }
 
 #[tokio::test]
+async fn page_servers_rebuild_from_a_new_archive_that_starts_with_the_log() {
+    let mut cluster = start_with_archive().await;
+    cluster.cluster.update_config(|config| config.is_imported = Some(false)).unwrap();
+    let saved = append_text(&cluster, b"saved").await.end;
+    cluster.wait_for_all_replicas().await;
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    cluster.wait_for_status(survivor, "has the batch", |status| status.saved == saved).await;
+    let end = lose_received_batch(&cluster, survivor).await;
+    let directory = cluster.directory.path().join("archive");
+    fs::remove_dir_all(&directory).unwrap();
+    fs::create_dir(directory).unwrap();
+    wait_for_missing_archive(&cluster, survivor).await;
+    cluster.run_command(&["archive", "create"]).expect_success();
+    force_recovery(&cluster, end).await.expect_error(1, "restart it on an empty data directory");
+    for server in &cluster.get_config().page_servers {
+        cluster.wipe(NodeId::PageServer(server.id)).unwrap();
+    }
+    force_recovery(&cluster, end).await.expect_success();
+    let page = cluster.connect().get_page(PageId::new(1, 0), end).await.unwrap();
+    assert!(page.unwrap().starts_with(b"saved"));
+}
+
+#[tokio::test]
+async fn disks_from_before_the_first_writer_create_no_second_archive() {
+    let cluster = start_with_archive().await;
+    let directories = cluster.list_replicas().into_iter().map(|id| cluster.get_data_directory(id));
+    let directories = Vec::from_iter(directories);
+    cluster.kill_all();
+    directories.iter().for_each(|path| copy_path(path, &path.with_extension("older")));
+    cluster.start_and_wait().await;
+    append_text(&cluster, b"saved").await;
+    for id in cluster.list_replicas() {
+        let witness_path = get_witness_path(cluster.get_config(), id).unwrap();
+        wait_until("the witness exists", async || witness_path.exists().then_some(())).await;
+    }
+    cluster.kill_all();
+    for (id, path) in cluster.list_replicas().into_iter().zip(directories) {
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(path.with_extension("older"), path).unwrap();
+        cluster.remove_mark(id);
+    }
+    let path = cluster.directory.path().join("archive");
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    fs::create_dir(&path).unwrap();
+    wait_for_missing_archive(&cluster, ReplicaId(0)).await;
+    assert!(!path.join("identity").exists());
+}
+
+#[tokio::test]
 async fn archive_that_is_unmounted_on_the_survivor_is_not_taken_for_lost() {
     let cluster = start_with_archive().await;
     let end = append_text(&cluster, b"saved").await.end;

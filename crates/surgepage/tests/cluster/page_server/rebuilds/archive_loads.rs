@@ -21,6 +21,11 @@ impl Scenario {
     }
 }
 
+/// Makes a new archive need snapshots although it starts with the log.
+fn omit_is_imported(config: &mut surgepage_client::ClusterConfig) {
+    config.is_imported = None;
+}
+
 #[tokio::test]
 async fn new_archive_after_a_trim_needs_a_copy_of_every_shard() {
     let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |_| {}).await;
@@ -34,7 +39,7 @@ async fn new_archive_after_a_trim_needs_a_copy_of_every_shard() {
 
 #[tokio::test]
 async fn new_archive_gets_snapshots_of_workers_without_pages() {
-    let mut scenario = Scenario::start_with(3, LONG_HISTORY, |_| {}).await;
+    let mut scenario = Scenario::start_with(3, LONG_HISTORY, omit_is_imported).await;
     scenario.append_records(1).await;
     scenario.remove_archive().await;
     scenario.cluster.run_command(&["archive", "create"]).expect_success();
@@ -43,7 +48,7 @@ async fn new_archive_gets_snapshots_of_workers_without_pages() {
 
 #[tokio::test]
 async fn new_archive_gets_snapshots_while_a_first_copy_is_down() {
-    let mut scenario = Scenario::start_with(2, LONG_HISTORY, |_| {}).await;
+    let mut scenario = Scenario::start_with(2, LONG_HISTORY, omit_is_imported).await;
     scenario.append_records(40_000).await;
     scenario.cluster.kill(OTHER_SERVER);
     scenario.cluster.stop(SERVER).await.unwrap();
@@ -74,7 +79,7 @@ async fn snapshot_from_before_a_new_archive_is_taken_again() {
 
 #[tokio::test]
 async fn lease_from_before_a_new_archive_does_not_block_a_rebuild() {
-    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |_| {}).await;
+    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, omit_is_imported).await;
     scenario.append_records(40_000).await;
     scenario.append_leased_records(40_000).await;
     let end = scenario.history.end;
