@@ -27,7 +27,7 @@ use crate::{ArchiveError, ReadCounters, SourceLink};
 /// How long a request is retried if its failure would discard much work.
 const LONG_RETRY_TIMEOUT: Duration = Duration::from_mins(5);
 
-const OBJECT_DIRECTORY: &str = "objects";
+pub(crate) const OBJECT_DIRECTORY: &str = "objects";
 
 /// The settings on which the meaning of the other objects depends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,6 +157,11 @@ impl Archive {
     /// Returns where the archived log begins, if [`Self::create_at`] created the archive.
     pub fn get_first_archived(&self) -> Option<Position> {
         self.identity.first_archived
+    }
+
+    /// Returns whether the prefix may have held a lost or deleted archive, whose uploads can be late.
+    pub(crate) fn may_have_predecessor(&self) -> bool {
+        self.identity.first_archived.is_some() || self.identity.source.is_some()
     }
 
     /// Returns the counters of this handle and its clones.

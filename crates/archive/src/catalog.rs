@@ -185,9 +185,7 @@ impl Archive {
         name: SnapshotName,
     ) -> Result<Option<Manifest>, ArchiveError> {
         match self.find_json(&name.to_path()).await {
-            Err(ArchiveError::ForeignObject { .. })
-                if self.identity.first_archived.is_some() || self.identity.source.is_some() =>
-            {
+            Err(ArchiveError::ForeignObject { .. }) if self.may_have_predecessor() => {
                 Ok(Some(Manifest::default()))
             }
             result => result,

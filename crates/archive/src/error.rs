@@ -91,6 +91,12 @@ pub enum ArchiveError {
          expired, or an archive object under manifests/ is missing"
     )]
     NoSnapshot { requested: Position },
+    /// The retention or a pin covers the position, but an object that it needs is gone.
+    #[error(
+        "position {position} is retained or pinned, but cannot be restored: an archive object under \
+         manifests/ or log/ is missing"
+    )]
+    UnrestorablePosition { position: Position },
     /// The only source of a shard is a snapshot that may lack pages.
     #[error(
         "the only source of shard {} at position {requested} is a snapshot of 0.1.0 or 0.1.1, which \

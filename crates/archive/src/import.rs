@@ -46,6 +46,11 @@ impl Extent {
         page_id.file == self.first.file && index.is_some_and(|index| index < self.page_count)
     }
 
+    pub(crate) fn list_pages(self) -> impl Iterator<Item = PageId> {
+        (0..self.page_count)
+            .map(move |index| PageId { block: self.first.block + index, ..self.first })
+    }
+
     /// Splits the extent at stripe boundaries, so that each part is on one shard.
     pub fn split_stripes(mut self) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {

@@ -108,7 +108,7 @@ impl Archive {
         log_start: Position,
     ) -> Result<bool, ArchiveError> {
         let shards = self.list_shards();
-        let snapshots = self.find_readable_snapshots(&shards, position).await?;
+        let snapshots = self.find_complete_snapshots(shards.clone(), position).await?;
         Ok(shards.0.iter().map(|shard| snapshots.get(shard)).all(|snapshot| {
             (snapshot.is_some() || self.has_initial_pages())
                 && self.get_replay_start(snapshot) >= log_start

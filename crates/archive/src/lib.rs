@@ -33,6 +33,7 @@ mod branch_deletion;
 mod branch_pins;
 mod branches;
 mod catalog;
+mod complete_snapshots;
 mod direct_write;
 mod envelope;
 mod error;

@@ -75,11 +75,22 @@ impl PageState {
     }
 }
 
+/// What a window does with a damaged block of a snapshot.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum DamagePolicy {
+    Fail,
+    /// Only a source's block gives [`PageContent::Damaged`] pages. No other copy has its pages, so a
+    /// failure would keep the whole shard from loading.
+    MarkInSource,
+    Mark,
+}
+
 /// The pages from `first_page` to before `end_page`. `end_page` drops when they exceed the memory
 /// limit, but one page always remains.
 pub(crate) struct PageWindow<'a> {
     format: &'a dyn RecordFormat,
     history_start: Position,
+    pub damage_policy: DamagePolicy,
     pages: BTreeMap<PageId, PageState>,
     /// Those of `pages` that are not absent. Only they cost a truncation time.
     present_pages: BTreeSet<PageId>,
@@ -108,6 +119,7 @@ impl<'a> PageWindow<'a> {
         Self {
             format,
             history_start,
+            damage_policy: DamagePolicy::Fail,
             pages,
             present_pages,
             selected_pages: None,

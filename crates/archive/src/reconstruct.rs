@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use surgepage_config::ClusterConfig;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
@@ -16,13 +16,13 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use crate::archive::Identity;
 use crate::catalog::ShardSnapshot;
 use crate::log_download::download_log;
-use crate::page_window::{PageHistory, PageWindow};
+use crate::page_window::{DamagePolicy, PageHistory, PageWindow};
 use crate::read_ahead::ReadAhead;
 use crate::reconstruct_options::ReconstructOptions;
 use crate::record_spill::{RecordSpill, take_spilled_record};
 use crate::snapshot::BlockLocation;
 use crate::source::convert_shards;
-use crate::{Archive, ArchiveError, SegmentRange, StoredPage};
+use crate::{Archive, ArchiveError, Extent, SegmentRange, StoredPage};
 
 const MAX_BLOCK_READS_IN_FLIGHT: usize = 16;
 const MAX_READ_AHEAD_BYTES: u64 = 64 << 20;
@@ -79,7 +79,9 @@ impl Archive {
     ) -> BoxFuture<'_, Result<Reconstruction, ArchiveError>> {
         let (history_start, end) = positions.into_inner();
         Box::pin(async move {
-            let snapshots = self.select_replay_snapshots(shards, history_start, log_start).await?;
+            let mut snapshots =
+                self.select_replay_snapshots(shards, history_start, log_start).await?;
+            self.replace_incomplete_snapshots(&mut snapshots, history_start).await?;
             let Identity { start_position, shard_count, .. } = self.identity;
             let mut source = None;
             if snapshots.len() < shards.0.len()
@@ -221,6 +223,10 @@ impl SourcePages {
         window: &'a mut PageWindow<'_>,
     ) -> BoxFuture<'a, Result<(), ArchiveError>> {
         let Self { reconstruction, shard_counts: (shard_count, source_count) } = self;
+        let policy = match window.damage_policy {
+            DamagePolicy::Fail => DamagePolicy::Fail,
+            DamagePolicy::MarkInSource | DamagePolicy::Mark => DamagePolicy::Mark,
+        };
         Box::pin(async move {
             for source_shard in convert_shards([shard], *shard_count, *source_count).0 {
                 let mut next_page = Some(window.get_first_page());
@@ -229,10 +235,11 @@ impl SourcePages {
                 {
                     let pages;
                     (pages, next_page) =
-                        reconstruction.read_pages(source_shard, first_page).await?;
-                    for StoredPage { page_id, image } in pages {
+                        reconstruction.read_window(source_shard, first_page, policy).await?;
+                    for (page_id, mut intervals) in pages {
                         if ShardId::for_page(page_id, *shard_count) == shard {
-                            window.insert_stored_page(page_id, reconstruction.history_start, image);
+                            let content = intervals.swap_remove(0).content;
+                            window.insert_page(page_id, reconstruction.history_start, content);
                         }
                     }
                     // A part of the source ends just past this window's own limit.
@@ -257,7 +264,8 @@ impl Reconstruction {
         shard: ShardId,
         first_page: PageId,
     ) -> Result<(Vec<StoredPage>, Option<PageId>), ArchiveError> {
-        let (histories, next_page) = self.read_histories(shard, first_page).await?;
+        let (histories, next_page) =
+            self.read_window(shard, first_page, DamagePolicy::Fail).await?;
         let pages = histories.into_iter().filter_map(|(page_id, intervals)| {
             match intervals.into_iter().next()?.content {
                 PageContent::Absent => None,
@@ -274,12 +282,23 @@ impl Reconstruction {
     ///
     /// A page whose history exceeds the memory limit has only its newest intervals. The first of
     /// them is then not `is_oldest`, and [`Self::read_earlier_history`] returns those before it.
+    /// The pages of a damaged block in a source are [`PageContent::Damaged`].
     pub async fn read_histories(
         &self,
         shard: ShardId,
         first_page: PageId,
     ) -> Result<(Vec<PageHistory>, Option<PageId>), ArchiveError> {
+        self.read_window(shard, first_page, DamagePolicy::MarkInSource).await
+    }
+
+    async fn read_window(
+        &self,
+        shard: ShardId,
+        first_page: PageId,
+        damage_policy: DamagePolicy,
+    ) -> Result<(Vec<PageHistory>, Option<PageId>), ArchiveError> {
         let mut window = self.create_window(first_page, 1);
+        window.damage_policy = damage_policy;
         window.limit_history(Position::MAX);
         self.read_snapshot(shard, &mut window).await?;
         self.apply_log(shard, &mut window)?;
@@ -295,6 +314,7 @@ impl Reconstruction {
         end: Position,
     ) -> Result<Vec<PageHistory>, ArchiveError> {
         let mut window = self.create_window(page_id, 1);
+        window.damage_policy = DamagePolicy::MarkInSource;
         window.select_pages([page_id].into());
         window.limit_history(end);
         self.read_snapshot(shard, &mut window).await?;
@@ -319,12 +339,26 @@ impl Reconstruction {
         window: &mut PageWindow<'_>,
     ) -> Result<(), ArchiveError> {
         if let Some((read_ahead, snapshot)) = self.blocks.as_ref().zip(self.snapshots.get(&shard)) {
-            let reads = (select_blocks(snapshot, window).into_iter())
-                .map(async |location| read_ahead.read_block(snapshot.name, shard, &location).await);
+            let reads = select_blocks(snapshot, window).into_iter().map(async |location| {
+                (read_ahead.read_block(snapshot.name, shard, &location).await, location.extents)
+            });
             let mut blocks = stream::iter(reads).buffered(MAX_BLOCK_READS_IN_FLIGHT);
-            while let Some((position, pages)) = blocks.try_next().await? {
-                for StoredPage { page_id, image } in pages {
-                    window.insert_stored_page(page_id, position, image);
+            while let Some(block) = blocks.next().await {
+                match block {
+                    (Err(error), Some(extents))
+                        if error.is_damage() && window.damage_policy == DamagePolicy::Mark =>
+                    {
+                        tracing::warn!(%error, "marking the pages of a block as damaged");
+                        for page_id in extents.into_iter().flat_map(Extent::list_pages) {
+                            window.insert_page(page_id, snapshot.name.start, PageContent::Damaged);
+                        }
+                    }
+                    (result, _) => {
+                        let (position, pages) = result?;
+                        for StoredPage { page_id, image } in pages {
+                            window.insert_stored_page(page_id, position, image);
+                        }
+                    }
                 }
             }
         } else if let Some(source) = &self.source {

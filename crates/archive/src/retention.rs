@@ -224,14 +224,24 @@ impl Archive {
             self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
         }
         let (mut pinned_names, mut pinned_ranges) = (BTreeSet::new(), Vec::new());
+        let mut pin_result = Ok(());
         let positions = self.list_branch_pins().await?.into_iter().map(|(position, _)| position);
         for end in BTreeSet::from_iter(positions.filter(|position| *position < oldest)) {
             let (snapshots, snapshot_names) = self.select_needed_snapshots(&names, end).await?;
+            let mut start = self.get_oldest_replay_start(&shards, &snapshots);
             pinned_names.extend(snapshot_names);
-            pinned_ranges.push(SegmentRange {
-                start: self.get_oldest_replay_start(&shards, &snapshots),
-                end,
-            });
+            let mut superseded =
+                Vec::from_iter(names.iter().copied().filter(|name| name.end <= end));
+            superseded.retain(|name| !pinned_names.contains(name) && !needed_names.contains(name));
+            match self.verify_replacements(snapshots, &superseded, start).await {
+                // No later snapshot serves the pin, so the rest of the pass must not wait for one.
+                Err(error @ ArchiveError::DamagedSnapshot { .. }) => {
+                    pinned_names.extend(superseded);
+                    (start, pin_result) = (Position(0), Err(error));
+                }
+                result => result?,
+            }
+            pinned_ranges.push(SegmentRange { start, end });
         }
         let replay_start = self.get_oldest_replay_start(&shards, &needed).min(wal_start);
         // A pinned snapshot stops serving later positions in the pass that deletes its later log.
@@ -247,7 +257,7 @@ impl Archive {
         self.delete_directories(names.iter().map(|name| build_pack_directory(name.id)).collect())
             .await?;
         self.delete_log_before(replay_start, &pinned_ranges).await?;
-        self.delete_expired_runs(self.read_log_start().await?, &pinned_ranges).await
+        self.delete_expired_runs(self.read_log_start().await?, &pinned_ranges).await.and(pin_result)
     }
 
     /// Reads back the parts of `needed` that replace the `superseded` snapshots, or the empty start

@@ -2,7 +2,7 @@
 
 use surgepage_format::Position;
 
-use crate::archive::parse_name_fields;
+use crate::archive::{OBJECT_DIRECTORY, parse_name_fields};
 use crate::page_index::Cursor;
 use crate::segment_name::{DIRECTORY_SHIFT, build_directory_path};
 use crate::snapshot::SnapshotName;
@@ -20,6 +20,12 @@ enum Part {
     LogDirectory(u64),
     Snapshot(SnapshotName),
     Run(RunName),
+    /// The objects of [`Archive::put_object`].
+    NamedObjects,
+    /// The manifests and segments from which the retention's start is rebuilt.
+    RetentionStart,
+    /// The same for the position of a pin.
+    Pin(Position),
 }
 
 impl ScrubItem {
@@ -29,17 +35,20 @@ impl ScrubItem {
             Part::LogDirectory(index) => index,
             Part::Snapshot(name) => name.id,
             Part::Run(run) => run.id,
+            Part::NamedObjects | Part::RetentionStart => 0,
+            Part::Pin(position) => position.0,
         }
     }
 }
 
 impl Archive {
-    /// Returns the log, the snapshots and the index.
+    /// Returns the stored objects, and the positions that must be restorable.
     pub async fn list_scrub_items(&self) -> Result<Vec<ScrubItem>, ArchiveError> {
-        let (directories, snapshots, runs) = tokio::try_join!(
+        let (directories, snapshots, runs, pins) = tokio::try_join!(
             self.list_log_directories(),
             self.list_snapshots(Position::MAX),
-            self.list_runs()
+            self.list_runs(),
+            self.list_branch_pins()
         )?;
         let indexes = Vec::from_iter(directories.iter().filter_map(parse_name_fields::<1>));
         // A directory that has lost every segment is not listed.
@@ -50,7 +59,9 @@ impl Archive {
         let log = pinned_indexes.chain(log_indexes).map(Part::LogDirectory);
         let parts = log
             .chain(snapshots.into_iter().map(Part::Snapshot))
-            .chain(runs.into_iter().map(Part::Run));
+            .chain(runs.into_iter().map(Part::Run))
+            .chain(pins.into_iter().map(|(position, _)| Part::Pin(position)))
+            .chain([Part::NamedObjects, Part::RetentionStart]);
         Ok(parts.map(ScrubItem).collect())
     }
 
@@ -67,6 +78,9 @@ impl Archive {
             Part::LogDirectory(index) => self.scrub_log_directory(index, log_end, pace).await,
             Part::Snapshot(name) => self.scrub_snapshot(name, pace).await,
             Part::Run(run) => self.scrub_run(run, pace).await,
+            Part::NamedObjects => self.scrub_named_objects(pace).await,
+            Part::RetentionStart => self.scrub_retention_start(log_end).await,
+            Part::Pin(position) => self.scrub_pin(position).await,
         };
         let Err(error) = result else { return Ok(None) };
         if error.is_outage() {
@@ -85,6 +99,66 @@ impl Archive {
             (_, ArchiveError::Expired { .. }) => None,
             (_, error) => Some(error),
         })
+    }
+
+    async fn scrub_named_objects(
+        &self,
+        pace: &mut impl AsyncFnMut(u64),
+    ) -> Result<(), ArchiveError> {
+        for path in self.backend.list_descendants(&OBJECT_DIRECTORY.into()).await? {
+            match self.find_body(&path).await {
+                // It is a late upload to an earlier archive on the prefix.
+                Err(ArchiveError::ForeignObject { .. }) if self.may_have_predecessor() => {}
+                result => pace(result?.map_or(0, |body| body.len() as u64)).await,
+            }
+        }
+        Ok(())
+    }
+
+    /// A later position needs only the log after it, which the other items check.
+    async fn scrub_retention_start(&self, log_end: Position) -> Result<(), ArchiveError> {
+        let (start, log_start) =
+            tokio::try_join!(self.find_retention_start(), self.read_log_start())?;
+        // A new archive has no snapshots yet, and retention deletes no log before it has them.
+        if self.identity.first_archived == Some(log_start) {
+            return Ok(());
+        }
+        // If retention has deleted log after its start, it has lost its ages since.
+        let has_lost_ages = start < log_start && log_start > self.identity.start_position;
+        let position = log_start.max(if has_lost_ages { log_end } else { start });
+        let result = self.check_position(position).await;
+        // The items of the log report its gaps after the log's start.
+        let is_unchanged = !matches!(result, Ok(()) | Err(ArchiveError::MissingLog { .. }))
+            && (start, log_start)
+                == (self.find_retention_start().await?, self.read_log_start().await?);
+        if is_unchanged { result } else { Ok(()) }
+    }
+
+    async fn scrub_pin(&self, position: Position) -> Result<(), ArchiveError> {
+        let result = self.check_position(position).await;
+        let is_pinned =
+            result.is_err() && self.list_branch_pins().await?.iter().any(|pin| pin.0 == position);
+        if is_pinned { result } else { Ok(()) }
+    }
+
+    async fn check_position(&self, position: Position) -> Result<(), ArchiveError> {
+        let mut result = self.check_sources(position).await;
+        if result.is_err() {
+            // Retention, or the completion of a copy, may have changed the objects meanwhile.
+            let archive = Self::open(&self.get_cluster_config()).await?;
+            result = archive.check_sources(position).await;
+        }
+        match result {
+            // The scrub of its own objects must go on while a source is unreachable.
+            Err(error) if error.is_outage() && self.source.is_some() => Ok(()),
+            // The item of that object reports it.
+            Err(error) if error.is_damage() => Ok(()),
+            Err(ArchiveError::UnverifiedSnapshot { .. }) => Ok(()),
+            Err(ArchiveError::Expired { .. } | ArchiveError::NoSnapshot { .. }) => {
+                Err(ArchiveError::UnrestorablePosition { position })
+            }
+            result => result,
+        }
     }
 
     async fn scrub_log_directory(

@@ -80,7 +80,7 @@ impl PageReader {
         }
         let archived = tail.first().map_or(end, |first| first.range.start.min(end));
         let (mut bases, _) =
-            tokio::try_join!(self.select_bases(shards, archived), self.list_usable_runs())?;
+            tokio::try_join!(self.select_bases(shards, archived, &[]), self.list_usable_runs())?;
         let start = bases.iter().map(|base| base.start).min().unwrap_or(archived);
         let parts = self.list_parts(SegmentRange { start, end: archived }).await?;
         let log = QueryLog { parts, tail, end };

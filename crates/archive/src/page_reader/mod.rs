@@ -26,7 +26,7 @@ use tokio::time::Instant;
 use self::cache::{CacheKey, Listing, ObjectCache};
 use self::log_parts::LoadedPart;
 pub(crate) use self::log_parts::LogPart;
-use self::snapshots::SnapshotListing;
+use self::snapshots::{ShardBase, SnapshotListing};
 use self::unindexed_log::UnindexedLog;
 use crate::page_index::{Entry, EntryList, Key, RunName, SortedLog};
 use crate::{Archive, ArchiveError, SegmentRange};
@@ -95,6 +95,25 @@ pub(crate) fn apply_changes<'a>(
     for entry in entries.filter(|entry| entry.position > start) {
         entry.apply_to(format, content);
     }
+}
+
+/// Moves the error of a missing or damaged object to the inner result, since a later image or
+/// truncation can make that object irrelevant.
+fn defer_damage<T>(
+    result: Result<T, ArchiveError>,
+) -> Result<Result<T, ArchiveError>, ArchiveError> {
+    match result {
+        Err(error) if !error.is_missing_or_damaged() => Err(error),
+        result => Ok(result),
+    }
+}
+
+/// Fails with `damage` if no change has replaced the damaged `content`.
+fn check_overwritten(
+    content: PageContent,
+    damage: Option<ArchiveError>,
+) -> Result<PageContent, ArchiveError> {
+    damage.filter(|_| content == PageContent::Damaged).map_or(Ok(content), Err)
 }
 
 /// What one part of the log holds of a page.
@@ -187,14 +206,18 @@ impl PageReader {
         tail: &[Arc<SortedLog>],
     ) -> Result<PageContent, ArchiveError> {
         let start = tail.first().map_or(position, |first| first.range.start.min(position));
-        let mut content = PageContent::clone(&*self.read_archived_page(page_id, start).await?);
+        let (mut content, damage) =
+            match defer_damage(self.read_archived_page(page_id, start).await)? {
+                Ok(content) => (PageContent::clone(&content), None),
+                Err(error) => (PageContent::Damaged, Some(error)),
+            };
         for log in tail {
             let window = SegmentRange { end: position, start };
             let PageChanges { entries, removal, .. } =
                 self.find_changes(log, page_id, window).await?;
             apply_changes(self.get_format(), (&mut content, start), entries.iter().rev(), removal);
         }
-        Ok(content)
+        check_overwritten(content, damage)
     }
 
     fn read_archived_page(
@@ -217,16 +240,46 @@ impl PageReader {
         if let Some(parent) = self.find_parent_for(position).await? {
             return Ok(PageContent::clone(&*parent.read_archived_page(page_id, position).await?));
         }
-        let shard = ShardId::for_page(page_id, self.archive.identity.shard_count);
-        let shards = ShardSet([shard].into());
-        let (mut bases, _) =
-            tokio::try_join!(self.select_bases(&shards, position), self.list_usable_runs())?;
-        let base = bases.pop().expect("each shard has a base");
+        let shards =
+            ShardSet([ShardId::for_page(page_id, self.archive.identity.shard_count)].into());
+        let (mut damaged_names, mut first_error) = (Vec::new(), None);
+        loop {
+            let read_page = async {
+                let select_base = self.select_bases(&shards, position, &damaged_names);
+                let (mut bases, _) = tokio::try_join!(select_base, self.list_usable_runs())?;
+                let base = bases.pop().expect("each shard has a base");
+                self.compute_page_from(&base, page_id, position).await.map(|result| (base, result))
+            };
+            match read_page.await {
+                Ok((_, Ok(content))) => return Ok(content),
+                // An older base and the log after it give the same page.
+                Ok((ShardBase { snapshot: Some((name, _)), .. }, Err(error))) => {
+                    damaged_names.push(name);
+                    first_error.get_or_insert(error);
+                }
+                Err(error @ ArchiveError::UnusableRun { .. }) => return Err(error),
+                Ok((_, Err(error))) | Err(error) => {
+                    return Err(first_error.filter(|_| !error.is_outage()).unwrap_or(error));
+                }
+            }
+        }
+    }
+
+    /// The inner error is the damage of `base`, if the page depends on that.
+    async fn compute_page_from(
+        &self,
+        base: &ShardBase,
+        page_id: PageId,
+        position: Position,
+    ) -> Result<Result<PageContent, ArchiveError>, ArchiveError> {
         let parts = self.list_parts(SegmentRange { start: base.start, end: position }).await?;
-        let (page_parts, (mut content, start)) = tokio::try_join!(
-            self.search_parts(&parts, page_id),
-            self.read_base_page(&base, page_id)
-        )?;
+        let read_base = self.read_base_page(base, page_id).map(defer_damage);
+        let (page_parts, base_page) =
+            tokio::try_join!(self.search_parts(&parts, page_id), read_base)?;
+        let ((mut content, start), damage) = match base_page {
+            Ok(page) => (page, None),
+            Err(error) => ((PageContent::Damaged, base.start), Some(error)),
+        };
         let loads = stream::iter(page_parts.into_iter().rev()).map(async |part| match part {
             PagePart::Deferred(part) => self.search_part(part, page_id).await,
             part => Ok(part),
@@ -244,7 +297,7 @@ impl PageReader {
                 PagePart::Deferred(_) => unreachable!("search_part defers nothing"),
             }
         }
-        Ok(content)
+        Ok(check_overwritten(content, damage))
     }
 
     /// Returns those of `parts` that the page depends on, newest first.

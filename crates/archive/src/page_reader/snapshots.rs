@@ -37,7 +37,7 @@ pub(super) struct ShardBase {
 }
 
 impl PageReader {
-    /// Returns the base of each of `shards` for a read at `position`.
+    /// Returns the base of each of `shards` for a read at `position`, other than `damaged_names`.
     ///
     /// A missing or damaged manifest holds no shard, since the log from any older base gives the
     /// same pages. An unverified snapshot is the last resort.
@@ -45,6 +45,7 @@ impl PageReader {
         &self,
         shards: &ShardSet,
         position: Position,
+        damaged_names: &[SnapshotName],
     ) -> Result<Vec<ShardBase>, ArchiveError> {
         let (archive, identity) = (&self.archive, &self.archive.identity);
         let list_snapshots = async {
@@ -53,7 +54,8 @@ impl PageReader {
             Ok(SnapshotListing { names, log_start })
         };
         let listing = self.snapshots.load(MAX_LISTING_AGE, list_snapshots).await?;
-        let mut names = listing.names.iter().copied().rev().filter(|name| name.end <= position);
+        let mut names = (listing.names.iter().copied().rev())
+            .filter(|name| name.end <= position && !damaged_names.contains(name));
         let (mut missing_shards, mut bases) = (shards.0.clone(), Vec::new());
         let mut unverified_bases = BTreeMap::new();
         while !missing_shards.is_empty() {

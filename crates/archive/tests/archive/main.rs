@@ -10,6 +10,7 @@ mod interrupted_commands;
 mod lineage;
 mod log;
 mod long_lived_reader;
+mod missing_objects;
 mod mock_store;
 mod named_objects;
 mod ownership;

@@ -10,7 +10,7 @@ use crate::fixture::{Fixture, RECORD_COUNT, SHARD_COUNT};
 use crate::page_reader::build_run;
 use crate::pages::expire_log;
 
-async fn find_damage(fixture: &Fixture, items: &[ScrubItem]) -> Result<Vec<String>> {
+pub async fn find_damage(fixture: &Fixture, items: &[ScrubItem]) -> Result<Vec<String>> {
     let mut damage = Vec::new();
     for &item in items {
         let error = fixture
