@@ -90,10 +90,12 @@ impl NewClusterArguments {
             }
         };
         let database = match earlier {
-            Some((config, archive)) => {
+            Some((config, archive))
+                if archive.find_requested_position(Some(position), None).is_some() =>
+            {
                 prepare_resumed_database(&source_config, config, archive, position).await?
             }
-            None => RestoredDatabase::prepare(&source_config, position).await?,
+            _ => RestoredDatabase::prepare(&source_config, position).await?,
         };
         let shard_count = self.shard_count.unwrap_or(source_config.shard_count);
         let config_path = match self.local_directory {
