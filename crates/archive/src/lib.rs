@@ -3,7 +3,7 @@
 //! | Object | Content |
 //! |---|---|
 //! | `identity` | The ids of the cluster and the archive, and whether it began with an import. |
-//! | `owners/GENERATION` | The log that may write the archive, and its lineage. |
+//! | `owners/GENERATION`, `owners/0-copy-GENERATION` | The log that may write the archive, and its lineage. |
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `source-linked` | Exists while a restore or a branch serves from the source that `identity` names. |
 //! | `source-pinned` | Exists while that source has a pin for this archive. |

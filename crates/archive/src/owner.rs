@@ -2,6 +2,7 @@
 //!
 //! The owner is an epoch. Each change is the next object under `owners/`, which the store lets only
 //! one writer create, so of two forced recoveries from one log only one continues the archive.
+//! Every reader needs the newest one, so each has a copy that replaces it if it is damaged.
 
 use object_store::PutMode;
 use object_store::path::Path;
@@ -87,6 +88,8 @@ impl Archive {
             let (generation, owner) = self.read_owner().await?;
             let new_owner = change(owner.clone())?;
             if owner.as_ref() == Some(&new_owner) {
+                // A full store refuses the write, and each retention pass repeats it.
+                let _ = self.repair_owner_objects(generation, &new_owner).await;
                 return Ok(());
             }
             self.write_json(&build_owner_path(generation + 1), &new_owner, PutMode::Create).await?;
@@ -102,16 +105,58 @@ impl Archive {
         if let Some([listed_generation]) = newest_name {
             let path = build_owner_path(listed_generation);
             let missing_error = ArchiveError::Missing { object: path.to_string() };
-            (generation, owner) =
-                (listed_generation, Some(self.find_json(&path).await?.ok_or(missing_error)?));
+            (generation, owner) = (
+                listed_generation,
+                Some(self.find_owner(listed_generation).await?.ok_or(missing_error)?),
+            );
         }
         // The listing may lack the newest objects.
-        while let Some(next_owner) = self.find_json(&build_owner_path(generation + 1)).await? {
+        while let Some(next_owner) = self.find_owner(generation + 1).await? {
             (generation, owner) = (generation + 1, Some(next_owner));
         }
         self.lineage_cache.store_lineage(owner.clone().unwrap_or_default());
         Ok((generation, owner))
     }
+
+    async fn find_owner(&self, generation: u64) -> Result<Option<ArchiveLineage>, ArchiveError> {
+        match self.find_json(&build_owner_path(generation)).await {
+            Err(error) if error.is_damage() => {
+                match self.find_json(&build_copy_path(generation)).await {
+                    Ok(None) => Err(error),
+                    Err(copy_error) if copy_error.is_damage() => Err(error),
+                    result => result,
+                }
+            }
+            result => result,
+        }
+    }
+
+    /// Writes the newest owner's copy if it is missing, and either object if it is damaged.
+    pub(crate) async fn repair_owner(&self) -> Result<(), ArchiveError> {
+        let (generation, Some(owner)) = self.read_owner().await? else { return Ok(()) };
+        self.repair_owner_objects(generation, &owner).await
+    }
+
+    async fn repair_owner_objects(
+        &self,
+        generation: u64,
+        owner: &ArchiveLineage,
+    ) -> Result<(), ArchiveError> {
+        let (path, copy_path) = (build_owner_path(generation), build_copy_path(generation));
+        if self.find_body(&path).await.is_err_and(|error| error.is_damage()) {
+            self.write_json(&path, owner, PutMode::Overwrite).await?;
+        }
+        match self.find_json::<ArchiveLineage>(&copy_path).await {
+            Ok(Some(copy)) if copy == *owner => Ok(()),
+            Err(error) if error.is_outage() => Err(error),
+            _ => self.write_json(&copy_path, owner, PutMode::Overwrite).await,
+        }
+    }
+}
+
+/// The name is no generation, and sorts before all of them.
+fn build_copy_path(generation: u64) -> Path {
+    format!("{OWNER_DIRECTORY}/0-copy-{generation:016x}").into()
 }
 
 fn build_owner_path(generation: u64) -> Path {

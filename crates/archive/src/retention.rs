@@ -148,7 +148,7 @@ impl Archive {
         } else {
             self.backend.delete(&AGES_CURRENT_PATH.into()).await?;
         }
-        write_result = write_result.and(self.repair_pins().await);
+        write_result = write_result.and(self.repair_pins().await).and(self.repair_owner().await);
         let wal_pin = format!("{PIN_DIRECTORY}/{}-wal", self.identity.record_format);
         let wal_start = ages.pins.remove(&wal_pin).unwrap_or(Position::MAX);
         let oldest = ages.pins.into_values().fold(ages.retention_start, Position::min);

@@ -4,9 +4,10 @@
 use std::fs;
 
 use anyhow::Result;
-use surgepage_archive::link_restore;
+use surgepage_archive::{Archive, UnrecordedTime, link_restore};
 use surgepage_format::native::Operation;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::lineage::Lineage;
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
@@ -129,4 +130,18 @@ async fn damaged_block_of_a_source_fails_only_its_pages_until_they_are_overwritt
     fs::write(path, contents)?;
     link_restore(&source.archive, &config).await?.complete_restore(source.build_options()).await?;
     assert_positions_match(&source, &reader, [3]).await
+}
+
+#[tokio::test]
+async fn owner_outlasts_the_damage_of_each_copy_in_turn() -> Result<()> {
+    let fixture = create_parent().await?;
+    fixture.archive.claim_ownership(&Lineage::default()).await?;
+    for index in [1, 0, 1] {
+        fs::write(&fixture.list_files("owners")[index], "damaged")?;
+        let archive = Archive::open(&fixture.config).await?;
+        let pages = fixture.read_pages(&archive, fixture.get_position(650)).await?;
+        assert!(pages == fixture.compute_pages(650));
+        archive.delete_expired(&mut UnrecordedTime::default(), Position::MAX).await?;
+    }
+    Ok(())
 }

@@ -53,7 +53,7 @@ async fn listed_owner_that_cannot_be_read_is_not_replaced() -> Result<()> {
     let (fixture, lineage) = (Fixture::create().await?, build_lineage(&[7]));
     fixture.archive.claim_ownership(&lineage).await?;
     // The listing still names generation 1, whose object is then not found.
-    let path = &fixture.list_files("owners")[0];
+    let path = &fixture.list_files("owners").pop().unwrap();
     fs::rename(path, path.with_file_name("1"))?;
     assert_error(fixture.archive.claim_ownership(&build_lineage(&[9])).await, "is missing");
     Ok(())
