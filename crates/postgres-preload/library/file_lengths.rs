@@ -1,22 +1,39 @@
-//! Reports the lengths of extended relation files in the [`crate::file_journal`], so that the agent
-//! detects a cut of even their newest pages.
+//! Detects that another program has cut a relation's file, before PostgreSQL uses the shorter length.
+//! The lengths are in [`crate::stored_lengths`], and in the [`crate::file_journal`] for the agent,
+//! which checks the files that PostgreSQL does not use.
 //!
-//! A line for each extension would slow bulk loads and fill the journal. So a table in shared memory
+//! A write for each extension would slow bulk loads and fill the journal. So a table in shared memory
 //! keeps a file's length until the next checkpoint, or until another file needs its entry. A
 //! snapshot needs no later length, because recovery from it replays the later extensions.
 
-use std::cell::UnsafeCell;
+use std::cell::{Cell, UnsafeCell};
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use crate::descriptor::Segment;
 use crate::file_journal::append_line;
+use crate::page_cache::PageKey;
 use crate::postgres::{self, LockMode, MAIN_FORK};
 use crate::retention::PAGE_BYTES;
 use crate::shared::{get_length_table_lock, get_shared_state};
+use crate::stored_lengths::LengthLocation;
 
 const ENTRY_COUNT: usize = 256;
 
 /// Zeros are an empty table.
-pub struct LengthTable(UnsafeCell<[Entry; ENTRY_COUNT]>);
+pub struct LengthTable {
+    entries: UnsafeCell<[Entry; ENTRY_COUNT]>,
+    /// For each entry, how often one of its files has been extended.
+    extension_counts: [AtomicU64; ENTRY_COUNT],
+}
+
+thread_local! {
+    /// For each entry, the last file that passed [`check_length`], its length and the extension count.
+    static CHECKED_LENGTHS: [Cell<Option<(PageKey, u64, u64)>>; ENTRY_COUNT] =
+        const { [const { Cell::new(None) }; _] };
+}
 
 // SAFETY: only `lock_table` accesses the entries.
 unsafe impl Sync for LengthTable {}
@@ -37,6 +54,8 @@ impl Entry {
         if page_count > 0
             && let Some(path) = self.segment.format_main_fork_path()
         {
+            find_location(&path)
+                .inspect(|location| _ = location.raise_page_count(page_count as u32));
             // With the count last, an incomplete line states no more pages than exist.
             append_line('#', &format!("{path} {page_count}"));
         }
@@ -51,7 +70,48 @@ pub fn record_length(segment: &Segment, length: u64) {
             entry.segment = *segment;
         }
         entry.page_count = entry.page_count.max(length / PAGE_BYTES as u64);
+        get_shared_state().length_table.extension_counts[get_index(segment)].fetch_add(1, SeqCst);
     });
+}
+
+/// Fails if `length`, which the file of `segment` has just had, shows that it has lost pages. The
+/// agent then stops the node.
+pub fn check_length(segment: &Segment, length: u64) -> io::Result<()> {
+    let index = get_index(segment);
+    let extension_count = get_shared_state().length_table.extension_counts[index].load(SeqCst);
+    let state = Some((segment.get_page_key(0), length, extension_count));
+    if CHECKED_LENGTHS.with(|lengths| lengths[index].get()) == state {
+        return Ok(());
+    }
+    let Some(path) = segment.format_main_fork_path() else { return Ok(()) };
+    let (mut expected_length, mut is_cut) = (0, false);
+    visit_entry(segment, |entry| {
+        let page_count = if entry.has_segment(segment) && entry.page_count > 0 {
+            entry.page_count
+        } else {
+            find_location(&path).map_or(0, |location| location.read_page_count().into())
+        };
+        expected_length = page_count * PAGE_BYTES as u64;
+        // An extension may have followed `length`. The descriptor can also be that of a dropped file.
+        is_cut = length < expected_length
+            && std::fs::metadata(&path).is_ok_and(|file| file.len() < expected_length);
+    });
+    if is_cut {
+        append_line('!', &path);
+        return Err(io::Error::other("another program has truncated the file"));
+    }
+    if length >= expected_length {
+        CHECKED_LENGTHS.with(|lengths| lengths[index].set(state));
+    }
+    Ok(())
+}
+
+fn find_location(path: &str) -> Option<LengthLocation> {
+    LengthLocation::find(Path::new(""), path)
+}
+
+fn get_index(segment: &Segment) -> usize {
+    segment.compute_hash() % ENTRY_COUNT
 }
 
 /// Runs before the journal records a truncation or the removal of `path`.
@@ -61,6 +121,7 @@ pub fn discard_length(path: &str) {
             if entry.has_segment(&segment) {
                 entry.page_count = 0;
             }
+            find_location(path).inspect(LengthLocation::clear_page_count);
         });
     }
 }
@@ -72,8 +133,7 @@ pub fn report_lengths() {
 
 fn visit_entry(segment: &Segment, visit: impl FnOnce(&mut Entry)) {
     if segment.first_page.fork == MAIN_FORK {
-        let index = segment.compute_hash() % ENTRY_COUNT;
-        lock_table(|entries| visit(&mut entries[index]));
+        lock_table(|entries| visit(&mut entries[get_index(segment)]));
     }
 }
 
@@ -83,7 +143,7 @@ fn lock_table(action: impl FnOnce(&mut [Entry; ENTRY_COUNT])) {
     // SAFETY: the lock is in shared memory and protects the table, and no action takes it again.
     unsafe {
         postgres::LWLockAcquire(lock, LockMode::Exclusive);
-        action(&mut *get_shared_state().length_table.0.get());
+        action(&mut *get_shared_state().length_table.entries.get());
         postgres::LWLockRelease(lock);
     }
 }

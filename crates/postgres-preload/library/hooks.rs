@@ -9,7 +9,7 @@ use std::{io, slice};
 use crate::cancellation::crash_if_page_is_locked;
 use crate::descriptor::{OpenFile, Segment, get_open_file, set_open_file};
 use crate::direct_reads::refuse_direct_read;
-use crate::file_lengths::record_length;
+use crate::file_lengths::{check_length, record_length};
 use crate::libc::{self, IoVector, SparseFile};
 use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
@@ -175,6 +175,21 @@ unsafe extern "C" fn pwritev(
     }
 }
 
+/// PostgreSQL reads the length of a relation's file with this call.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lseek(descriptor: c_int, offset: i64, origin: c_int) -> i64 {
+    // SAFETY: the arguments are the caller's.
+    let position = unsafe { libc::lseek(descriptor, offset, origin) };
+    if (offset, origin) == (0, libc::SEEK_END)
+        && position >= 0
+        && let Some(segment) = get_segment(descriptor)
+        && let Err(error) = check_length(&segment, position as u64)
+    {
+        return convert_result(Err(error)) as i64;
+    }
+    position
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn ftruncate(descriptor: c_int, length: i64) -> c_int {
     if let Some(segment) = get_segment(descriptor) {
@@ -294,6 +309,7 @@ define_aliases! {
     pwrite64 = pwrite(file: c_int, base: *mut u8, length: usize, offset: i64) -> isize;
     preadv64 = preadv(file: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
     pwritev64 = pwritev(file: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
+    lseek64 = lseek(file: c_int, offset: i64, origin: c_int) -> i64;
     ftruncate64 = ftruncate(file: c_int, length: i64) -> c_int;
     truncate64 = truncate(path: *const c_char, length: i64) -> c_int;
     posix_fallocate64 = posix_fallocate(file: c_int, offset: i64, length: i64) -> c_int;

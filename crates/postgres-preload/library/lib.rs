@@ -93,6 +93,9 @@ mod slots;
 mod slru;
 mod slru_history;
 mod standby_names;
+#[allow(dead_code, reason = "the agent uses the rest")]
+#[path = "../src/stored_lengths.rs"]
+mod stored_lengths;
 mod subscriptions;
 mod subtransactions;
 mod sweeper;

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicPtr, Ordering};
 
 pub const O_ACCMODE: c_int = 3;
 pub const O_CREAT: c_int = 0o100;
+pub const SEEK_END: c_int = 2;
 pub const SIGQUIT: c_int = 3;
 pub const SIGTERM: c_int = 15;
 pub const EIO: c_int = 5;
@@ -24,7 +25,6 @@ unsafe extern "C" {
     pub safe fn atexit(handler: extern "C" fn()) -> c_int;
     pub safe fn kill(process_id: c_int, signal: c_int) -> c_int;
     safe fn fallocate(descriptor: c_int, mode: c_int, offset: i64, length: i64) -> c_int;
-    safe fn lseek(descriptor: c_int, offset: i64, origin: c_int) -> i64;
     fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
 }
 
@@ -61,6 +61,7 @@ declare_originals! {
     preadv(descriptor: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
     pwritev(descriptor: c_int, vectors: *const IoVector, count: c_int, offset: i64) -> isize;
     recv(socket: c_int, buffer: *mut u8, length: usize, flags: c_int) -> isize;
+    lseek(descriptor: c_int, offset: i64, origin: c_int) -> i64;
     ftruncate(descriptor: c_int, length: i64) -> c_int;
     posix_fallocate(descriptor: c_int, offset: i64, length: i64) -> c_int;
     posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice: c_int) -> c_int;
@@ -76,14 +77,18 @@ pub struct SparseFile(pub c_int);
 
 impl SparseFile {
     pub fn get_length(self) -> io::Result<u64> {
-        const SEEK_END: c_int = 2;
-        check_result(lseek(self.0, 0, SEEK_END))
+        self.seek_to(0, SEEK_END)
+    }
+
+    fn seek_to(self, offset: u64, origin: c_int) -> io::Result<u64> {
+        // SAFETY: the call takes no pointer.
+        check_result(unsafe { lseek(self.0, offset as i64, origin) })
     }
 
     /// Returns the first offset at or after `offset` that is not in a hole.
     pub fn find_data(self, offset: u64) -> io::Result<Option<u64>> {
         const SEEK_DATA: c_int = 3;
-        match check_result(lseek(self.0, offset as i64, SEEK_DATA)) {
+        match self.seek_to(offset, SEEK_DATA) {
             Err(error) if error.raw_os_error() == Some(ENXIO) => Ok(None),
             result => result.map(Some),
         }

@@ -16,7 +16,7 @@ use crate::backup::advance_min_recovery_point;
 use crate::cache::{self, Fill};
 use crate::cancellation::can_read_fail;
 use crate::descriptor::Segment;
-use crate::file_lengths::record_length;
+use crate::file_lengths::{check_length, record_length};
 use crate::libc::SparseFile;
 use crate::message::Request;
 use crate::page_images::is_image_pending;
@@ -97,7 +97,9 @@ pub fn write_page(segment: &Segment, index: u64, page: &Page) -> io::Result<()> 
 
 /// Extends the file to `length` with a hole, unless it is longer.
 pub fn extend_file(segment: &Segment, length: u64) -> io::Result<()> {
-    let new_indexes = count_pages(segment)?..length / PAGE_BYTES as u64;
+    let old_length = segment.file.get_length()?;
+    check_length(segment, old_length)?;
+    let new_indexes = old_length / PAGE_BYTES as u64..length / PAGE_BYTES as u64;
     if !new_indexes.is_empty() {
         crate::full_cluster::check_extension(segment, new_indexes.end)?;
     }

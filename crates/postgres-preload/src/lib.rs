@@ -18,6 +18,7 @@ pub mod settings;
 pub mod shared_memory;
 pub mod slot_state;
 pub mod slru;
+pub mod stored_lengths;
 pub mod wal_record;
 
 /// The shared object, for both `LD_PRELOAD` and `shared_preload_libraries`.

@@ -17,6 +17,7 @@ use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
 
 use super::empty_files::{KIND_OFFSET, Relation, check_empty_files, has_matching_page};
 use super::pages::BackupPages;
+use super::short_files::check_short_files;
 use super::source::SourceDirectory;
 use crate::control_file::TABLESPACE_VERSION_DIRECTORY;
 use crate::error::{Result, WithPath, refuse};
@@ -56,19 +57,27 @@ pub struct CatalogReader<'a> {
     backup: Option<(&'a BackupPages, &'a WalSummary)>,
     /// The segments of `pg_xact` that have been read.
     transaction_statuses: HashMap<u32, Vec<u8>>,
+    checks_lengths: bool,
 }
 
-/// Checks a stopped server, or a base backup at the end of its WAL.
+/// Checks a stopped server, or a base backup at the end of its WAL. With `checks_lengths`, it reads
+/// every B-tree.
 pub fn check_relations(
     source: &SourceDirectory,
     backup: Option<(&BackupPages, &WalSummary)>,
+    checks_lengths: bool,
 ) -> Result<()> {
     let files = source.files.iter();
     let segments =
         files.filter_map(|file| Some((RelationFile::parse_path(&file.path)?, file))).collect();
     let transaction_statuses = HashMap::new();
-    let mut reader =
-        CatalogReader { directory: &source.path, segments, backup, transaction_statuses };
+    let mut reader = CatalogReader {
+        directory: &source.path,
+        segments,
+        backup,
+        transaction_statuses,
+        checks_lengths,
+    };
     let databases = reader.read_mapped_catalog(GLOBAL_TABLESPACE, 0, PG_DATABASE_ID, "global")?;
     for row in databases.iter().filter(|row| row.len() >= DEFAULT_TABLESPACE_OFFSET + 4) {
         if read_u32(row, CONNECTION_LIMIT_OFFSET) != INVALID_DATABASE_LIMIT {
@@ -106,7 +115,11 @@ impl CatalogReader<'_> {
                 }
             }
         }
-        check_empty_files(self, &permanent_relations, name)
+        check_empty_files(self, &permanent_relations, name)?;
+        if self.checks_lengths {
+            check_short_files(self, &permanent_relations, name)?;
+        }
+        Ok(())
     }
 
     fn check_file(&self, file: RelationFile, description: &str) -> Result<()> {

@@ -22,10 +22,10 @@ pub const KIND_OFFSET: usize = 119;
 const TABLE_OFFSET: usize = 4;
 const IS_VALID_OFFSET: usize = 18;
 
-const HEAP: u32 = 2;
-const BTREE: u32 = 403;
+pub const HEAP: u32 = 2;
+pub const BTREE: u32 = 403;
 /// B-tree, hash, GiST, GIN, BRIN and SP-GiST. Each has a first page even without entries.
-const INDEX_METHODS: [u32; 6] = [BTREE, 405, 783, 2742, 3580, 4000];
+pub const INDEX_METHODS: [u32; 6] = [BTREE, 405, 783, 2742, 3580, 4000];
 
 /// A permanent relation, and its row of `pg_class`.
 pub struct Relation<'a> {
@@ -34,12 +34,16 @@ pub struct Relation<'a> {
 }
 
 impl Relation<'_> {
-    fn get_access_method(&self) -> u32 {
+    pub fn get_access_method(&self) -> u32 {
         read_u32(self.row, ACCESS_METHOD_OFFSET)
     }
 
+    pub fn get_page_count_in_statistics(&self) -> u32 {
+        read_u32(self.row, PAGE_COUNT_OFFSET).cast_signed().max(0).cast_unsigned()
+    }
+
     fn has_rows_in_statistics(&self) -> bool {
-        read_u32(self.row, PAGE_COUNT_OFFSET).cast_signed() > 0
+        self.get_page_count_in_statistics() > 0
             && f32::from_bits(read_u32(self.row, ROW_COUNT_OFFSET)) > 0.0
     }
 }
@@ -51,10 +55,7 @@ pub fn check_empty_files(
     relations: &BTreeMap<u32, Relation>,
     database: &str,
 ) -> Result<()> {
-    let index_rows = match relations.get(&PG_INDEX_ID) {
-        Some(catalog) => reader.read_rows(catalog.file)?,
-        None => Vec::new(),
-    };
+    let indexes = list_valid_indexes(reader, relations)?;
     let is_empty = |relation: &Relation| {
         has_matching_page(reader, relation.file, |page| !is_page_new(page))
             .map(|has_page| !has_page)
@@ -67,12 +68,7 @@ pub fn check_empty_files(
             reader.directory.display()
         )
     };
-    for row in index_rows.iter().filter(|row| row.get(IS_VALID_OFFSET) == Some(&1)) {
-        let [Some(index), Some(table)] =
-            [0, TABLE_OFFSET].map(|offset| relations.get(&read_u32(row, offset)))
-        else {
-            continue;
-        };
+    for (index, table) in indexes {
         if INDEX_METHODS.contains(&index.get_access_method()) && is_empty(index)? {
             return refuse_relation(index, "it is a valid index: the copy is incomplete");
         }
@@ -103,6 +99,21 @@ pub fn check_empty_files(
         }
     }
     Ok(())
+}
+
+/// Returns each valid index among `relations`, with its table.
+pub fn list_valid_indexes<'a, 'b>(
+    reader: &mut CatalogReader,
+    relations: &'a BTreeMap<u32, Relation<'b>>,
+) -> Result<Vec<(&'a Relation<'b>, &'a Relation<'b>)>> {
+    let Some(catalog) = relations.get(&PG_INDEX_ID) else { return Ok(Vec::new()) };
+    let find_relations = |row: &Vec<u8>| {
+        let [index, table] = [0, TABLE_OFFSET].map(|offset| relations.get(&read_u32(row, offset)));
+        index.zip(table)
+    };
+    let rows = reader.read_rows(catalog.file)?;
+    let valid_rows = rows.iter().filter(|row| row.get(IS_VALID_OFFSET) == Some(&1));
+    Ok(valid_rows.filter_map(find_relations).collect())
 }
 
 pub fn has_matching_page(

@@ -7,6 +7,7 @@ mod catalog;
 mod empty_files;
 mod manifest;
 mod pages;
+mod short_files;
 mod source;
 mod wal;
 
@@ -60,7 +61,7 @@ impl Backup {
         // A server that was started from a backup removes the label, and keeps the obsolete manifest.
         if is_stopped_server {
             check_slots(directory)?;
-            source.check_relation_files()?;
+            source.check_relation_files(true)?;
         } else {
             manifest::check_files(directory, &source.files)?;
         }
@@ -96,7 +97,7 @@ impl Backup {
         }
         pages.finish_replay(end)?;
         if !is_stopped_server && !directory.join("backup_manifest").exists() {
-            catalog::check_relations(&source, Some((&pages, &summary)))?;
+            catalog::check_relations(&source, Some((&pages, &summary)), true)?;
         }
         let files = exclude_incomplete_prepared_transactions(
             directory,

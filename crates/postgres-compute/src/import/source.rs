@@ -75,8 +75,9 @@ impl SourceDirectory {
     }
 
     /// Fails if a relation's other files or the catalogs show that one is missing or cut short. That
-    /// holds only for a stopped server, since relations grow and vanish during a backup.
-    pub fn check_relation_files(&self) -> Result<()> {
+    /// holds only for a stopped server, since relations grow and vanish during a backup. With
+    /// `checks_lengths`, it reads every B-tree.
+    pub fn check_relation_files(&self, checks_lengths: bool) -> Result<()> {
         const SEGMENT_BYTES: u64 = SEGMENT_BLOCKS as u64 * PAGE_SIZE as u64;
         let segments: HashMap<_, _> = (self.files.iter())
             .filter_map(|listed| {
@@ -97,7 +98,7 @@ impl SourceDirectory {
             };
             refuse!("the {problem} of {} is missing or incomplete", self.path.join(path).display());
         }
-        super::catalog::check_relations(self, None)
+        super::catalog::check_relations(self, None, checks_lengths)
     }
 }
 

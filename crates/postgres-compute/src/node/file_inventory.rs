@@ -196,6 +196,7 @@ impl JournalReader {
                         file.page_count = file.page_count.max(page_count.parse().unwrap_or(0));
                     }
                 }
+                Some(("!", path)) => self.lost_path = Some(path.to_owned()),
                 Some(("@", position)) => {
                     let position = Position(position.parse().unwrap_or_default());
                     self.completed_redo_start = self.completed_redo_start.max(position);

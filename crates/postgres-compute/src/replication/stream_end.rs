@@ -47,7 +47,8 @@ pub async fn end_stream(
         let summary = check_shutdown(&client, &store, &snapshot, &source, position).await?;
         source.check_configuration_files()?;
         source.check_tablespaces()?;
-        source.check_relation_files()?;
+        // The database is down meanwhile.
+        source.check_relation_files(false)?;
         let snapshot = capture_snapshot(&store, &source, &summary, position).await?;
         source.check_unchanged()?;
         let writer = fence_stalled_nodes(&client, position).await?;

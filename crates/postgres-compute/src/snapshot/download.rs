@@ -8,9 +8,10 @@ use std::time::SystemTime;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use surgepage_format::Position;
+use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_postgres_preload::file_name::decode_path;
 use surgepage_postgres_preload::retention::get_page_lsn;
+use surgepage_postgres_preload::stored_lengths::store_initial_lengths;
 
 use super::file_set::{CONCURRENT_PIECE_COUNT, Contents, FileSet, PIECE_BYTES};
 use super::{MetadataStore, run_blocking};
@@ -88,7 +89,7 @@ impl MetadataStore {
 pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<()> {
     // The kernel serializes the creations in one directory, but not the other calls.
     const THREAD_COUNT: usize = 2;
-    let mut shares = [const { Vec::new() }; THREAD_COUNT];
+    let (mut shares, mut page_counts) = ([const { Vec::new() }; THREAD_COUNT], Vec::new());
     for (index, (name, contents)) in files.iter().enumerate() {
         let Contents::Hole { length } = *contents else { continue };
         let mut parents = name.match_indices('/').map(|(end, _)| files.get(&name[..end]));
@@ -96,7 +97,9 @@ pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<
             refuse!("the metadata snapshot names {name:?}, which is below a symbolic link");
         }
         // PostgreSQL ignores a partial page, but a base backup would read it.
-        let length = length - length % surgepage_format::PAGE_SIZE as u64;
+        let page_count = length / PAGE_SIZE as u64;
+        let length = page_count * PAGE_SIZE as u64;
+        page_counts.push((name.clone(), page_count as u32));
         shares[index % THREAD_COUNT].push((join_relative_path(directory, name)?, length));
     }
     let create_hole =
@@ -106,7 +109,10 @@ pub async fn create_relation_files(directory: &Path, files: &FileSet) -> Result<
             share.iter().try_for_each(|(path, length)| create_hole(path, *length).with_path(path))
         })
     });
-    try_join_all(threads).await.map(drop)
+    let directory = directory.to_owned();
+    let store_lengths =
+        run_blocking(move || store_initial_lengths(&directory, &page_counts).with_path(&directory));
+    tokio::try_join!(try_join_all(threads), store_lengths).map(drop)
 }
 
 /// Atomically creates `path` with `bytes` and the mode and modification time of `contents`,

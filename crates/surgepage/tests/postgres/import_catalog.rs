@@ -182,3 +182,44 @@ fn import_accepts_outdated_toast_statistics_and_an_update_of_every_database() ->
     Backup::open(&backup.data_directory)?;
     Ok(())
 }
+
+#[test]
+fn import_refuses_a_shortened_relation_file() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server =
+        TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
+    let cases = [
+        ("indexed", "its index"),
+        ("duplicates", "its index"),
+        ("indexed_pkey", "its own links"),
+        ("vacuumed", "its visibility map"),
+        ("analyzed", "pg_class.relpages"),
+        ("points", "pg_class.relpages"),
+    ];
+    // The table `shrunk` is short without any damage.
+    let paths = server.endpoint.run_sql(&format!(
+        "create table indexed (n int primary key); insert into indexed select generate_series(1, 9000);
+         create table duplicates (n int); create index on duplicates (n);
+         insert into duplicates select 1 from indexed; reindex table duplicates;
+         create table vacuumed as table indexed; vacuum vacuumed;
+         create table analyzed as table indexed; create index points on analyzed using gist (point(n, n));
+         analyze analyzed;
+         create table shrunk (like indexed including all); insert into shrunk table indexed;
+         vacuum shrunk; delete from shrunk where n > 300; vacuum shrunk;
+         select pg_relation_filepath(unnest('{{{}}}'::regclass[]))",
+        cases.map(|(name, _)| name).join(",")
+    ))?;
+    let backup = server.endpoint.take_base_backup(&["--no-manifest"])?;
+    server.stop()?;
+    for source in [&server, &backup] {
+        Backup::open(&source.data_directory)?;
+        for (name, (_, evidence)) in paths.lines().zip(cases) {
+            let path = source.data_directory.join(name);
+            let contents = fs::read(&path)?;
+            fs::write(&path, &contents[..contents.len() - 8192])?;
+            assert_error_contains(Backup::open(&source.data_directory), evidence);
+            fs::write(path, contents)?;
+        }
+    }
+    Ok(())
+}

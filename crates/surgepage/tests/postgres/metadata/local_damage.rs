@@ -108,6 +108,40 @@ fn relation_file_that_loses_its_newest_pages_stops_the_node() -> Result<()> {
 }
 
 #[test]
+fn statement_on_a_cut_relation_file_fails_and_changes_nothing() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&["-cautovacuum=off"])?;
+    let mut row_count = 0;
+    primary.endpoint.run_sql("create table t (n int); create extension pg_buffercache")?;
+    // The length comes from an extension, from a checkpoint's record of one, and from the start.
+    for (added_count, checkpoint, statement) in [
+        (1000, "", "insert into t values (0)"),
+        (1000, "checkpoint", "vacuum full t"),
+        (0, "", "select count(*) from t"),
+    ] {
+        let mut session = Session::connect(&primary.endpoint)?;
+        let path =
+            session.run_sql("select pg_relation_filepath('t') from pg_relation_size('t')")?;
+        session.run_sql("select from t limit 0")?;
+        row_count += added_count;
+        primary.endpoint.run_sql(&format!(
+            "insert into t select generate_series(1, {added_count}); {checkpoint};
+             select pg_buffercache_evict_relation('t')"
+        ))?;
+        let path = primary.get_data_directory().join(path);
+        fs::File::options().write(true).open(path)?.set_len(8192)?;
+        assert!(session.run_sql(statement).is_err(), "{statement}");
+        assert!(!primary.wait_for_exit()?.success());
+        assert!(primary.read_log().contains("another program"), "{}", primary.read_log());
+        primary = database.start_node(&["-cautovacuum=off"])?;
+        assert_eq!(primary.endpoint.run_sql("select count(*) from t")?, row_count.to_string());
+        publish_snapshot(&primary)?;
+        primary = database.start_node(&["-cautovacuum=off"])?;
+    }
+    Ok(())
+}
+
+#[test]
 fn damaged_prepared_transaction_is_refused_by_an_import_and_outlasts_a_primary() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let flip_bit = |data_directory: &Path| {
