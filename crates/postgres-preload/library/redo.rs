@@ -39,11 +39,16 @@ const PLAIN_COMMIT: (u8, u8) = (1, 0x00);
 const SMGR_TRUNCATE: (u8, u8) = (2, 0x20);
 const DATABASE_FILE_COPY: (u8, u8) = (4, 0x00);
 const TABLESPACE_CREATE: (u8, u8) = (5, 0x00);
+const RELATION_MAP_UPDATE: (u8, u8) = (7, 0x00);
 const STANDBY_LOCK: (u8, u8) = (8, 0x00);
 const RUNNING_TRANSACTIONS: (u8, u8) = (8, 0x10);
 pub const HEAP_INPLACE: (u8, u8) = (10, 0x70);
 const XLR_CHECK_CONSISTENCY: u8 = 0x02;
 const INVALID_PROC_NUMBER: c_int = -1;
+
+unsafe extern "C" {
+    fn TablespaceCreateDbspace(tablespace: u32, database: u32, is_redo: bool);
+}
 
 static STOCK_REDO: OnceLock<[RedoFunction; BUILTIN_RESOURCE_MANAGER_COUNT]> = OnceLock::new();
 
@@ -202,6 +207,11 @@ unsafe fn adapt_record(kind: (u8, u8), xid: u32, main_data: *mut u8) -> bool {
             }
             // The location belongs to the server that wrote the WAL. An empty one is in place.
             TABLESPACE_CREATE => *main_data.add(4) = 0,
+            // The snapshot can follow the drop of this database, which removes the directory again.
+            RELATION_MAP_UPDATE => {
+                let [database, tablespace] = main_data.cast::<[u32; 2]>().read();
+                TablespaceCreateDbspace(tablespace, database, true);
+            }
             PARAMETER_CHANGE => check_capacity_settings(&*main_data.cast()),
             SMGR_TRUNCATE => {
                 const TRUNCATES_MAIN_FORK: u32 = 0x1;

@@ -9,8 +9,9 @@ use std::time::SystemTime;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_format::{PAGE_SIZE, Position};
+use surgepage_postgres::compute_page_checksum;
 use surgepage_postgres_preload::file_name::decode_path;
-use surgepage_postgres_preload::retention::get_page_lsn;
+use surgepage_postgres_preload::retention::{get_page_lsn, read_u16};
 use surgepage_postgres_preload::stored_lengths::store_initial_lengths;
 
 use super::file_set::{CONCURRENT_PIECE_COUNT, Contents, FileSet, PIECE_BYTES};
@@ -30,7 +31,8 @@ impl MetadataStore {
     }
 
     /// Overwrites those of `files` that exist in `directory`, up to their current lengths. A page
-    /// whose LSN is past `log_end` becomes empty: PostgreSQL could not flush its WAL.
+    /// whose LSN is past `log_end` becomes empty: PostgreSQL could not flush its WAL. So does one
+    /// that was copied during a write, whose checksum `CREATE DATABASE` and a base backup would refuse.
     pub async fn overwrite_files(
         &self,
         directory: &Path,
@@ -39,8 +41,14 @@ impl MetadataStore {
     ) -> Result<()> {
         self.download_pieces(directory, files, move |path, offset, bytes| {
             let mut bytes = bytes.to_vec();
-            let pages = bytes.as_chunks_mut().0.iter_mut();
-            pages.filter(|page| get_page_lsn(page) > log_end.0).for_each(|page| page.fill(0));
+            for (block, page) in ((offset / PAGE_SIZE as u64) as u32..).zip(bytes.as_chunks_mut().0)
+            {
+                let is_torn =
+                    ![0, compute_page_checksum(page, block)].contains(&read_u16(&*page, 8));
+                if is_torn || get_page_lsn(page) > log_end.0 {
+                    page.fill(0);
+                }
+            }
             let Ok(file) = open_without_links(&mut build_open_options(), path) else {
                 return Ok(());
             };

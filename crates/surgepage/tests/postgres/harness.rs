@@ -103,7 +103,12 @@ pub struct Session(postgres::Client);
 
 impl Session {
     pub fn connect(endpoint: &Endpoint) -> Result<Self> {
+        Self::connect_to_database(endpoint, "postgres")
+    }
+
+    pub fn connect_to_database(endpoint: &Endpoint, name: &str) -> Result<Self> {
         let mut config = postgres::Config::new();
+        config.dbname(name);
         config.host_path(&endpoint.socket_directory).port(endpoint.port).user("postgres");
         Ok(Self(config.connect(postgres::NoTls)?))
     }

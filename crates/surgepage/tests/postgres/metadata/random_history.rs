@@ -87,16 +87,25 @@ fn start_waiting_commit(
     wait_until_true(endpoint, &query).map(|()| commit)
 }
 
-/// Publishes the round's snapshots. They become consistent after its last transaction record.
-fn run_round(primary: &NodeProcess, history: &mut History) -> Result<()> {
+/// Returns a position after which each snapshot is consistent only with all of the round's transactions.
+fn run_round(primary: &NodeProcess, history: &mut History) -> Result<Position> {
     let endpoint = &primary.endpoint;
     let count_pauses = || primary.read_log().matches("pausing the snapshot").count();
     let (pause_path, pause_count) =
         (primary.get_data_directory().join("surgepage/pause-snapshot"), count_pauses());
+    // Only its relation map follows the paused checkpoint, and the snapshot lacks its directory.
+    endpoint.run_sql("create database dropped")?;
+    let mut rewrite = Session::connect_to_database(endpoint, "dropped")?;
+    rewrite.run_sql("begin; reindex index pg_type_oid_index")?;
+    publish_snapshot(primary)?;
+    let start = save_record_after(primary, "")?;
     fs::write(&pause_path, "")?;
     history.run_random_steps()?;
     history.session.run_sql("checkpoint")?;
     wait_until("the snapshot is paused", || Ok(count_pauses() > pause_count))?;
+    rewrite.run_sql("commit")?;
+    drop(rewrite);
+    history.session.run_sql("drop database dropped with (force)")?;
     history.run_random_steps()?;
     history.prepare_transaction()?;
     // The newest id is that of a commit which precedes the last checkpoint, and still waits.
@@ -122,7 +131,8 @@ fn run_round(primary: &NodeProcess, history: &mut History) -> Result<()> {
     endpoint.run_sql(
         "select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'",
     )?;
-    commits.into_iter().try_for_each(|commit| commit?.join().unwrap().map(drop))
+    commits.into_iter().try_for_each(|commit| commit?.join().unwrap().map(drop))?;
+    Ok(start)
 }
 
 fn list_snapshot_positions(database: &TestDatabase) -> Result<Vec<Position>> {
@@ -154,12 +164,10 @@ fn node_from_every_snapshot_equals_the_primary() -> Result<()> {
     let (random, session) = (fastrand::Rng::with_seed(1), Session::connect(&primary.endpoint)?);
     let mut history = History { random, session, last_id: 0, prepared_ids: Vec::new() };
     history.session.run_sql("create table payment (id int primary key)")?;
-    publish_snapshot(&primary)?;
     let round_count =
         std::env::var("SURGEPAGE_SNAPSHOT_ROUNDS").map_or(Ok(2), |text| text.parse())?;
     for round in 0..round_count {
-        let start = save_record_after(&primary, "")?;
-        run_round(&primary, &mut history)?;
+        let start = run_round(&primary, &mut history)?;
         let rows = history.session.run_sql(LIST_ROWS)?;
         let prepared = history.session.run_sql(LIST_PREPARED)?;
         let read_node = database.start_node(&["--read-node"])?;

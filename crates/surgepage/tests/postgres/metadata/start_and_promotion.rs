@@ -149,6 +149,22 @@ fn start_restores_no_free_space_page_from_past_the_end_of_the_log() -> Result<()
 }
 
 #[test]
+fn start_restores_no_torn_free_space_page() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let wait_for_map = |node: &NodeProcess| {
+        let path = node.get_data_directory().join("base/1/1259_fsm");
+        wait_until("the map is restored", || Ok(fs::read(&path)?.iter().any(|&byte| byte != 0)))
+            .map(|()| path)
+    };
+    let mut primary = database.start_node(&["-cautovacuum=off"])?;
+    File::options().write(true).open(wait_for_map(&primary)?)?.write_all_at(b"torn", 4096)?;
+    shut_down_node(&mut primary)?;
+    let primary = database.start_node(&["-cautovacuum=off"])?;
+    wait_for_map(&primary)?;
+    Ok(primary.endpoint.run_sql("create database copy").map(drop)?)
+}
+
+#[test]
 fn start_that_overlaps_a_clean_shutdown_gets_its_unlogged_tables() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let mut first = database.start_node(&[])?;
