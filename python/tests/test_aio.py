@@ -168,13 +168,15 @@ def test_history_inside_attempts_has_every_acknowledged_append(cluster_file: Pat
             batch = Batch()
             for file in files[:2]:
                 batch.write((file, size - 1), 0, b"x").write((file, 0), 0, bytes([size]))
-            commit = client.run_transaction(lambda attempt: attempt.write((files[2], 0), 0, b"x"))
-            await asyncio.gather(commit, append_later(writer, batch, size % 20 * 2e-5))
-            assert await client.run_transaction(read_state) == size
+            appends = []
 
-    async def append_later(writer: aio.Writer, batch: Batch, delay: float) -> None:
-        await asyncio.sleep(delay)
-        await writer.append(batch)
+            def write_page(transaction: aio.Transaction, batch=batch, appends=appends) -> None:
+                transaction.write((files[2], 0), 0, b"x")
+                appends.append(asyncio.ensure_future(writer.append(batch)))
+
+            await client.run_transaction(write_page)
+            await asyncio.gather(*appends)
+            assert await client.run_transaction(read_state) == size
 
     client = aio.Client(cluster_file, timeout=60)
     asyncio.run(run_rounds())

@@ -104,7 +104,10 @@ def test_interrupted_commit_advances_without_another_call(cluster_file: Path, cl
     page_id = PageId(file=2**102, block=0)
 
     def write_page(transaction: Transaction) -> None:
-        transaction.write(page_id, 0, b"x").unchecked_pages.add(page_id)
+        # The batch exceeds the socket's buffers, so the interrupted call cannot send all of it.
+        for _ in range(2000):
+            transaction.write_image(page_id, bytes(8192))
+        transaction.unchecked_pages.add(page_id)
         pause.enter_context(pause_replicas(cluster_file))
         signal.setitimer(signal.ITIMER_REAL, 2)
 

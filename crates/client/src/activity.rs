@@ -25,6 +25,12 @@ pub(crate) fn get_program_name() -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
+/// Returns a random id of 53 bits, which survive every JSON parser. The generator of `fastrand` would
+/// repeat after a fork.
+pub(crate) fn generate_id() -> u64 {
+    uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53)
+}
+
 pub(crate) fn get_host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

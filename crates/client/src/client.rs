@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
-use crate::activity::{ActivityCounters, ReadPacer, choose_client_name};
+use crate::activity::{ActivityCounters, ReadPacer, choose_client_name, generate_id};
 use crate::cache::CacheHandle;
 use crate::channel::Channel;
 use crate::knowledge::LogKnowledge;
@@ -94,8 +94,7 @@ impl SharedState {
         Self {
             config: config.clone(),
             name,
-            // The generator of `fastrand` would repeat after a fork. 53 bits survive every JSON parser.
-            reporter_id: uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53),
+            reporter_id: generate_id(),
             counters: Arc::default(),
             read_pacer: ReadPacer::default(),
             read_queue: ReadQueue::new(),

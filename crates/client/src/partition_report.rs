@@ -18,6 +18,7 @@ use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_transport::Endpoint;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::activity::generate_id;
 use crate::channel::Channel;
 use crate::leader_routes::{LeaderRoutes, PROBE_TIMEOUT};
 
@@ -65,8 +66,7 @@ impl PartitionDetector {
         let failure_runs = Mutex::new(vec![Instant::now()..Instant::now(); replicas.len()]);
         let report_runs = Mutex::new(vec![(Instant::now(), 0); replicas.len()]);
         let routes = replicas.iter().map(|direct| LeaderRoutes::new(direct, &replicas)).collect();
-        // 53 bits survive every JSON parser.
-        Self { replicas, routes, report_runs, client_id: fastrand::u64(..1 << 53), failure_runs }
+        Self { replicas, routes, report_runs, client_id: generate_id(), failure_runs }
     }
 
     /// Reports the leader for as long as it answers no probe. Pushback and slow commits delay

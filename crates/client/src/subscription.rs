@@ -95,10 +95,23 @@ pub struct Subscription {
 /// The failures since the subscription last advanced or was at the end of the log.
 #[derive(Default)]
 struct FailureRun {
+    /// It moves forward by the time between calls, in which nothing is retried.
     start_time: Option<Instant>,
+    /// When a call was cancelled during the run.
+    cancel_time: Option<Instant>,
     /// The replicas that have refused since the last retryable error.
     refusing_indexes: BTreeSet<usize>,
     last_refusal: Option<ClientError>,
+}
+
+/// Stops the clock of a [`FailureRun`] when its call is cancelled.
+struct ReadGuard<'a>(&'a mut Subscription);
+
+impl Drop for ReadGuard<'_> {
+    fn drop(&mut self) {
+        let failures = &mut self.0.failures;
+        failures.cancel_time = failures.start_time.map(|_| Instant::now());
+    }
 }
 
 impl Client {
@@ -190,12 +203,21 @@ impl Subscription {
 
     /// Waits for the next frame, which arrives within 100 ms on an idle log. It is cancel-safe.
     ///
-    /// It fails when every replica has refused for good, or after the client's timeout.
+    /// It fails when every replica has refused for good, or once calls have failed to advance for the
+    /// client's timeout.
     pub async fn read_range(&mut self) -> Result<SavedRange, ClientError> {
         if !self.unread_entries.is_empty() {
             let entries = std::mem::take(&mut self.unread_entries);
             return Ok(SavedRange { header: self.unread_header, entries });
         }
+        let FailureRun { start_time, cancel_time, .. } = &mut self.failures;
+        if let (Some(start_time), Some(cancel_time)) = (start_time, cancel_time.take()) {
+            *start_time += cancel_time.elapsed();
+        }
+        ReadGuard(self).0.read_range_with_retries().await
+    }
+
+    async fn read_range_with_retries(&mut self) -> Result<SavedRange, ClientError> {
         let log_service = self.client.shared.log_service.clone();
         self.client.start_polling();
         loop {

@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use self::buffer::FrameBuffer;
 pub(crate) use self::buffer::{BufferedFrame, FrameCursor};
 pub(crate) use self::compression::decompress_body;
+use crate::activity::generate_id;
 use crate::{Client, ClientError, Subscription};
 
 /// A member reports a root that lacks the position of this many assignments ago. Each level below
@@ -93,7 +94,7 @@ async fn follow_feed(
     let mut source = Subscription::new(client, Subscribe { start, ..request.clone() });
     let first_frame = source.read_buffered_frame().await?;
     buffer.send_modify(|buffer| buffer.push_frame(first_frame));
-    let (feed, member, mut tasks) = (describe_feed(request), fastrand::u32(..), JoinSet::new());
+    let (feed, member, mut tasks) = (describe_feed(request), generate_id() as u32, JoinSet::new());
     let address = match bind_listener(&source, client, member) {
         Ok(listener) => listener.map(|(listener, address)| {
             tasks.spawn(server::serve_children(listener, feed.clone(), buffer.subscribe()));

@@ -9,6 +9,7 @@ use surgepage_protocol::control::log::{OpenWriter, OpenedWriter};
 use tokio::time::Instant;
 
 use super::Writer;
+use crate::activity::generate_id;
 use crate::{Client, ClientError};
 
 /// It is below [`Client::DEFAULT_TIMEOUT`], so that one call outlasts a dead exclusive writer.
@@ -86,8 +87,7 @@ impl Client {
         idle_timeout: Option<Duration>,
         fence_condition: Option<FenceCondition>,
     ) -> Result<OpenedWriter, ClientError> {
-        // The generator of `fastrand` would repeat after a fork. 53 bits survive every JSON parser.
-        let request_key = uuid::Uuid::new_v4().as_u64_pair().1 % (1 << 53);
+        let request_key = generate_id();
         let holder = Holder {
             client_name: Some(self.shared.name.clone()),
             request_key: Some(request_key),

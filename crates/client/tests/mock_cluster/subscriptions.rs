@@ -201,3 +201,25 @@ async fn page_changes_never_continue_after_a_range_that_cannot_be_decoded() {
     let [first, second] = cluster.run_with(scenario, handle_request).await;
     assert_eq!(second, Err(first.unwrap_err()));
 }
+
+#[tokio::test]
+async fn time_between_reads_does_not_count_against_the_timeout() {
+    let mut cluster = MockCluster::start().await;
+    let mut subscription = cluster.client.subscribe(Position(0));
+    let error = ServiceError::unavailable("it is starting");
+    for _ in 0..2 {
+        tokio::select! {
+            result = subscription.read_range() => panic!("the read returns {result:?}"),
+            request = cluster.requests.recv() => request.unwrap().send_error(WHOLE_REQUEST, error.clone()),
+        }
+    }
+    tokio::time::pause();
+    tokio::time::advance(2 * crate::TIMEOUT).await;
+    tokio::time::resume();
+    let handle_request = |request: Request| {
+        let frame = accept_subscription(&request, SAVED);
+        request.sender.send(|output| output.extend_from_slice(&frame));
+    };
+    let range = cluster.run_with(subscription.read_range(), handle_request).await.unwrap();
+    assert_eq!(range.header.end, SAVED);
+}
