@@ -13,6 +13,7 @@ use surgepage_log::storage::{
     BLOCK_BYTES, DamagedEntry, LogStorage, ReadError, ReadStart, StorageWrite,
 };
 use surgepage_log::{EntryRead, GateRecord, Replica, Reply, Request};
+use surgepage_monitoring::NodeProber;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::PlacementStatus;
 use surgepage_protocol::control::discovery::GetLogView;
@@ -76,6 +77,7 @@ pub(crate) struct LogNode {
     read_permits: Semaphore,
     pub gauges: Gauges,
     pub disk_problems: ProblemSet,
+    pub prober: NodeProber,
     pub warnings: watch::Sender<Vec<Warning>>,
     pub archive: ArchiveLink,
     pub metadata_copy: watch::Sender<MetadataCopyStatus>,
@@ -109,6 +111,7 @@ impl LogHandle {
             peer_ids: peers.map(|peer| peer.id).collect(),
             gate_record: watch::Sender::new(replica.get_gate_record().clone()),
             unreachable_nodes: Mutex::default(),
+            prober: NodeProber::start(disk.directory.get_path().to_owned())?,
             config,
             format,
             disk,
@@ -154,6 +157,7 @@ impl LogHandle {
         let leader_statistics = self.inspect_replica(Replica::get_leader_statistics).map(Box::new);
         let sync_latency = self.lock_driver().sync_latency;
         ReplicaStatus {
+            stored_index: Some(self.inspect_replica(|own| own.get_log().get_stable_index())),
             trimmed: storage.get_log_start().position,
             disk_used_bytes,
             disk_free_bytes: gauges.capacity_bytes.load(Relaxed).saturating_sub(disk_used_bytes),

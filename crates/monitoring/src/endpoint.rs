@@ -24,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::metrics::NodeSnapshot;
+use crate::readiness::{find_disk_majority_problem, probe_node};
 
 const MAX_CONNECTIONS: usize = 64;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -153,9 +154,18 @@ async fn answer_request(path: String, client: Client, node: NodeId) -> Answer {
         (_, Err(error)) => Err(error.to_string()),
         ("/metrics", Ok(snapshot)) => return Answer::Metrics(snapshot.encode_metrics()),
         ("/readyz", Ok(snapshot)) => check_cluster_readiness(&client, &snapshot, node).await,
-        ("/readyz/node", Ok(snapshot)) => snapshot.check_readiness(),
+        ("/readyz/node", Ok(snapshot)) => check_node_readiness(&client, &snapshot, node).await,
         (_, Ok(_)) => Ok(()),
     })
+}
+
+async fn check_node_readiness(
+    client: &Client,
+    snapshot: &NodeSnapshot,
+    node: NodeId,
+) -> Result<(), String> {
+    snapshot.check_readiness()?;
+    probe_node(client, node, BTreeSet::new()).await.map(drop)
 }
 
 /// Fails with one line for each reason why the node is not ready, the cluster cannot take writes or
@@ -166,10 +176,20 @@ async fn check_cluster_readiness(
     node: NodeId,
 ) -> Result<(), String> {
     let own_failures = snapshot.list_problems().into_iter().filter(Problem::is_cluster_failure);
-    let reasons: BTreeSet<String> = (client.list_cluster_failures().await.into_iter())
+    let list_failures = async {
+        match client.list_cluster_failures().await {
+            failures if failures.is_empty() => {
+                Vec::from_iter(find_disk_majority_problem(client).await)
+            }
+            failures => failures,
+        }
+    };
+    let (failures, own_result) =
+        tokio::join!(list_failures, check_node_readiness(client, snapshot, node));
+    let reasons: BTreeSet<String> = (failures.into_iter())
         .chain(own_failures.map(|problem| ClusterProblem { node: Some(node.to_string()), problem }))
         .map(|failure| failure.to_string())
-        .chain(snapshot.check_readiness().err())
+        .chain(own_result.err())
         .collect();
     if reasons.is_empty() { Ok(()) } else { Err(Vec::from_iter(reasons).join("\n")) }
 }

@@ -8,6 +8,7 @@ use surgepage_client::Client;
 use surgepage_config::{ClusterConfig, PageServerConfig};
 use surgepage_disk::Engine;
 use surgepage_format::RecordFormat;
+use surgepage_monitoring::NodeProber;
 use surgepage_protocol::control::problem::ProblemSet;
 use surgepage_protocol::{NodeId, ServerId, WorkerId};
 use surgepage_transport::{Connector, Endpoint, Listener};
@@ -65,6 +66,7 @@ pub fn run(
         client: Client::with_state_directory(&config, directory.get_path())?,
         cluster: ClusterView::default(),
         problems: ProblemSet::default(),
+        prober: NodeProber::start(directory.get_path().to_owned())?,
         warnings: Default::default(),
         are_stores_confirmed: false.into(),
         config: Arc::new(config),

@@ -7,6 +7,7 @@ use surgepage_client::{Client, Multiplexer};
 use surgepage_config::{ClusterConfig, PageServerConfig};
 use surgepage_disk::{DataDirectory, Engine};
 use surgepage_format::RecordFormat;
+use surgepage_monitoring::NodeProber;
 use surgepage_protocol::control::problem::{ProblemSet, Warning};
 use surgepage_transport::Connector;
 use tokio::sync::OnceCell;
@@ -32,6 +33,7 @@ pub(crate) struct Server {
     pub cluster: ClusterView,
     /// The problems that background tasks have found.
     pub problems: ProblemSet,
+    pub prober: NodeProber,
     pub warnings: tokio::sync::watch::Sender<Vec<Warning>>,
     /// Whether no store of release 0.1.0 waits for its comparison, or has failed it.
     pub are_stores_confirmed: AtomicBool,

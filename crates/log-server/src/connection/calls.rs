@@ -16,7 +16,7 @@ use surgepage_protocol::control::log::{
 };
 use surgepage_protocol::control::metadata::{GetMetadataProgress, ReadMetadataObject};
 use surgepage_protocol::control::multiplexing::{AcknowledgeFrames, EnableMultiplexing};
-use surgepage_protocol::control::node::InjectFault;
+use surgepage_protocol::control::node::{InjectFault, ProbeNode};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{FrameKind, WHOLE_REQUEST, encode_frame};
 use surgepage_protocol::{NodeId, ServiceError};
@@ -24,6 +24,7 @@ use surgepage_transport::fault;
 
 use super::session::{Forwarding, Session};
 use crate::forwarding::connect_to_leader;
+use crate::handle::connect_to_peer;
 use crate::{archive, placement, repair};
 
 impl Session {
@@ -88,6 +89,16 @@ impl Session {
             FetchEntry::METHOD => self.send_entry(request_id, call).await?,
             GetReplicaStatus::METHOD => {
                 self.answer_call(request_id, call, |GetReplicaStatus {}| Ok(handle.get_status()))
+            }
+            ProbeNode::METHOD => {
+                let (request, handle, sender) =
+                    (call.parse_params()?, handle.clone(), self.sender.clone());
+                // The connection's other requests do not wait for a hung disk.
+                tokio::spawn(async move {
+                    let connect = |peer| connect_to_peer(&handle, peer);
+                    let reply = Ok(handle.0.prober.probe_node(request, connect).await);
+                    sender.send(|output| ProbeNode::encode_reply(output, request_id, &reply));
+                });
             }
             GetLeaderHealth::METHOD => self.answer_call(request_id, call, |GetLeaderHealth {}| {
                 Ok(handle.inspect_replica(Replica::assess_leader))

@@ -18,8 +18,10 @@ use surgepage_protocol::control::clients::ClientEntry;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::node::ProcessUsage;
 use surgepage_protocol::control::page_server::ServerStatus;
-use surgepage_protocol::control::problem::{Impact, Problem, Warning};
+use surgepage_protocol::control::problem::{Problem, Warning};
 use surgepage_protocol::control::statistics::{LATENCY_BOUNDS_MICROS, LatencyHistogram};
+
+use crate::readiness;
 
 /// The status of one node.
 #[derive(Debug)]
@@ -44,27 +46,11 @@ impl NodeSnapshot {
         }
     }
 
-    /// Returns why the node itself is not ready for requests, if it is not.
+    /// Returns why the node itself is not ready for requests, if its status shows that.
     pub fn check_readiness(&self) -> Result<(), String> {
-        let failures: Vec<String> = (self.list_problems().iter())
-            .filter(|problem| problem.impact == Impact::NodeUnavailable)
-            .map(ToString::to_string)
-            .collect();
-        if !failures.is_empty() {
-            return Err(failures.join("\n"));
-        }
         match self {
-            Self::LogReplica(status, _) if status.is_recovering => {
-                Err("the replica has no proof yet that its disk is current".to_owned())
-            }
-            Self::LogReplica(status, _) if !status.is_current => {
-                Err("the replica has no leader or is catching up".to_owned())
-            }
-            Self::LogReplica(..) => Ok(()),
-            Self::PageServer(status) => {
-                let index = status.workers.iter().position(|worker| !worker.is_serving);
-                index.map_or(Ok(()), |index| Err(format!("worker {index} is catching up")))
-            }
+            Self::LogReplica(status, _) => readiness::check_replica(status),
+            Self::PageServer(status) => readiness::check_server(status),
         }
     }
 }
@@ -75,7 +61,7 @@ impl Collector for NodeSnapshot {
         let version_label = vec![("version", env!("CARGO_PKG_VERSION").to_owned())];
         writer.write_family("surgepage_build_info", "The release.", [(version_label, 1.0)])?;
         let is_ready = self.check_readiness().is_ok();
-        writer.write_value("surgepage_ready", "Whether /readyz/node succeeds.", is_ready.into())?;
+        writer.write_value("surgepage_ready", "Whether it is current.", is_ready.into())?;
         let label_sets: BTreeSet<Labels> = (self.list_problems().into_iter())
             .map(|problem| vec![("kind", problem.kind), ("impact", problem.impact.to_string())])
             .collect();

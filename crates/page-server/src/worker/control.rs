@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use surgepage_disk::get_process_usage;
-use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::discovery::{AnnounceReplicaMoves, GetLogView, LogView};
 use surgepage_protocol::control::log::GetStoredLineages;
-use surgepage_protocol::control::node::InjectFault;
+use surgepage_protocol::control::node::{InjectFault, ProbeNode};
 use surgepage_protocol::control::page_server::{
     FindIndexedPages, GetServerStatus, GetStoredShardMap, ServerStatus, StartStoreComparison,
 };
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{WHOLE_REQUEST, encode_error};
-use surgepage_transport::FrameSender;
+use surgepage_protocol::{ReplicaId, ServiceError};
 use surgepage_transport::fault::inject_fault;
+use surgepage_transport::{Connection, Endpoint, FrameSender, TransportError};
 
 use super::WorkerHandle;
 use super::lineage_file::read_stored_lineage;
@@ -51,6 +51,11 @@ pub(super) async fn answer_control_request(
     match responder.call.method.as_str() {
         GetServerStatus::METHOD => {
             responder.respond(async |GetServerStatus {}| Ok(server.get_status().await)).await
+        }
+        ProbeNode::METHOD => {
+            let connect = |replica| server.connect_to_replica(replica);
+            let probe = async |request| Ok(server.prober.probe_node(request, connect).await);
+            responder.respond::<ProbeNode>(probe).await
         }
         GetStoredShardMap::METHOD => {
             let map = load_shard_map(&server.directory);
@@ -94,6 +99,12 @@ pub(super) async fn answer_control_request(
 }
 
 impl Server {
+    async fn connect_to_replica(&self, replica: ReplicaId) -> Result<Connection, TransportError> {
+        let address = self.client.watch_replica_address(replica).map(|new| new.borrow().clone());
+        let address = address.ok_or_else(|| std::io::Error::other("it is not configured"))?;
+        self.connector.connect(&address, Endpoint::LogReplica(replica)).await
+    }
+
     pub async fn get_status(&self) -> ServerStatus {
         ServerStatus {
             id: self.own_config.id,

@@ -378,6 +378,8 @@ pub struct ReplicaStatus {
     pub last_term: Term,
     /// The index of its last entry.
     pub last_index: u64,
+    /// The index of the last committed entry that its disk has synced. Release 0.3.0 states none.
+    pub stored_index: Option<u64>,
     /// The end of its log, including records that may not be saved.
     pub log_end: Position,
     /// The end of the saved log, as far as it knows.

@@ -1,10 +1,32 @@
 //! Control requests that every node answers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::define_method;
+use crate::ReplicaId;
+
+/// A node answers [`ProbeNode`] within this time. A disk or link that takes longer has failed.
+pub const PROBE_NODE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Makes a node sync a write in its data directory, and open a connection to some log replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeNode {
+    /// Those replicas.
+    pub replicas: BTreeSet<ReplicaId>,
+}
+define_method!(ProbeNode, "probe_node", Reader, NodeProbe);
+
+/// The reply to [`ProbeNode`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeProbe {
+    /// Why the write was not synced.
+    pub disk_failure: Option<String>,
+    /// The replicas that it has not reached, each with the error.
+    pub link_failures: BTreeMap<ReplicaId, String>,
+}
 
 /// Simulates a fault in the receiving process. It needs `enable_test_features`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use anyhow::bail;
 use surgepage_client::{ClusterStatus, NodeStatus};
+use surgepage_monitoring::readiness::find_disk_majority_problem;
 use surgepage_protocol::byte_size::format_bytes;
 use surgepage_protocol::control::archive::ArchiveStatus;
 use surgepage_protocol::control::log::ReplicaStatus;
@@ -25,7 +26,11 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let status = arguments.client.create_client()?.get_cluster_status().await;
+    let client = arguments.client.create_client()?;
+    let mut status = client.get_cluster_status().await;
+    if !status.problems.iter().any(|entry| entry.problem.is_cluster_failure()) {
+        status.problems.splice(..0, find_disk_majority_problem(&client).await);
+    }
     arguments.output.print(&status, format_status)?;
     if let Some(failure) = status.problems.iter().find(|entry| entry.problem.is_cluster_failure()) {
         bail!("{failure}");

@@ -16,6 +16,7 @@ mod descriptor_limit;
 mod engine_binary;
 mod fuzz;
 mod harness;
+mod health_checks;
 mod help;
 mod identity;
 mod invalid_input;

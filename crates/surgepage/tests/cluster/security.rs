@@ -100,6 +100,7 @@ fn only_the_listed_methods_are_open_to_readers_and_writers() {
             "list_nodes",
             "list_pages",
             "list_writers",
+            "probe_node",
             "release_lease",
             "report_client",
             "report_read_node",

@@ -104,6 +104,7 @@ fn list_templates(method: &str, map: &ShardMap) -> Vec<Value> {
                 .map(|setting| json!({"set": {"setting": setting, "duration": "1s"}}))
                 .into();
         }
+        "probe_node" => json!({"replicas": [0, 1]}),
         "change_servers" => {
             return vec![json!({"add": server}), json!({"drain": 0}), json!({"remove": 0})];
         }

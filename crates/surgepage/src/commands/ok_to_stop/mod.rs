@@ -1,15 +1,16 @@
 //! `surgepage ok-to-stop`.
 
-use std::collections::BTreeSet;
+mod remaining_nodes;
+
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use surgepage_client::{Client, ClusterStatus, Position};
-use surgepage_protocol::control::problem::Impact;
+use surgepage_client::{Client, ClusterStatus};
+use surgepage_protocol::NodeId;
 use surgepage_protocol::duration::parse_duration;
-use surgepage_protocol::{NodeId, WorkerId};
 
+use self::remaining_nodes::{LogEnd, ProbeResults, RemainingNodes};
 use crate::arguments::{ClientArguments, OutputArguments};
 use crate::exit_status::UsageError;
 
@@ -52,10 +53,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 client.get_config().find_node(node).map_err(UsageError)?;
             }
         }
-        let reasons = match status.find_leader() {
-            Some(leader) => poll_refusal_reasons(&client, nodes, leader.saved).await,
-            None => list_refusal_reasons(&status, nodes, Position(0)),
-        };
+        let reasons = poll_refusal_reasons(&client, nodes, status).await;
         if reasons.is_empty() || start_time.elapsed() >= arguments.wait {
             break reasons;
         }
@@ -69,22 +67,32 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns why `stopping` is unsafe, once the other nodes have had [`MAX_NODE_LAG`] to reach `saved`.
+/// Returns why `stopping` is unsafe, once the other nodes have answered a probe, and have had
+/// [`MAX_NODE_LAG`] to store the log that the leader in `status` has.
 async fn poll_refusal_reasons(
     client: &Client,
     stopping: &[NodeId],
-    saved: Position,
+    mut status: ClusterStatus,
 ) -> Vec<String> {
     let start_time = Instant::now();
+    let log_end = LogEnd::default();
+    let remaining = RemainingNodes { cluster: &status, stopping, log_end, probes: None };
+    let reasons = remaining.list_refusal_reasons();
+    let Some(leader) = status.find_leader().filter(|_| reasons.is_empty()) else { return reasons };
+    let required_end = LogEnd { saved: leader.saved, last_index: leader.last_index };
+    let probes = &remaining.probe_nodes(client).await;
     loop {
         let is_last_poll = start_time.elapsed() >= MAX_NODE_LAG;
-        let status = client.get_cluster_status().await;
-        let reasons = list_refusal_reasons(&status, stopping, Position(0));
+        status = client.get_cluster_status().await;
+        let remaining =
+            RemainingNodes { cluster: &status, stopping, log_end, probes: Some(probes) };
+        let reasons = remaining.list_refusal_reasons();
         if !reasons.is_empty() {
-            return reasons;
+            return reasons.into_iter().chain(describe_probe_failures(probes)).collect();
         }
-        let reasons = list_refusal_reasons(&status, stopping, saved);
+        let reasons = RemainingNodes { log_end: required_end, ..remaining }.list_refusal_reasons();
         if reasons.is_empty() || is_last_poll {
+            let saved = required_end.saved;
             let add_cause = |reason| {
                 format!(
                     "{reason}: another node has not stored position {saved} in {MAX_NODE_LAG:?}"
@@ -96,16 +104,13 @@ async fn poll_refusal_reasons(
     }
 }
 
-fn list_refusal_reasons(
-    cluster: &ClusterStatus,
-    stopping: &[NodeId],
-    saved: Position,
-) -> Vec<String> {
-    let results = [
-        check_log_majority(cluster, stopping, saved),
-        check_shard_copies(cluster, stopping, saved),
-    ];
-    results.into_iter().filter_map(Result::err).collect()
+fn describe_probe_failures(probes: &ProbeResults) -> impl Iterator<Item = String> {
+    probes.iter().flat_map(|(node, result)| match result {
+        Ok(replicas) => {
+            replicas.iter().map(|id| format!("{node} cannot reach log-replica:{id}")).collect()
+        }
+        Err(failure) => vec![format!("{node}: {failure}")],
+    })
 }
 
 fn has_trailing_follower(cluster: &ClusterStatus) -> bool {
@@ -113,57 +118,4 @@ fn has_trailing_follower(cluster: &ClusterStatus) -> bool {
     (cluster.find_leader()).is_some_and(|leader| {
         replicas.any(|status| status.is_current && status.log_end < leader.saved)
     })
-}
-
-fn check_log_majority(
-    cluster: &ClusterStatus,
-    stopping: &[NodeId],
-    saved: Position,
-) -> Result<(), String> {
-    let leader = cluster.find_leader().ok_or("the log has no reachable leader")?;
-    let replicas = cluster.log_replicas.iter().filter_map(|replica| replica.status.as_ref());
-    let remaining_count = replicas
-        .filter(|status| !stopping.contains(&NodeId::LogReplica(status.id)))
-        .filter(|status| status.leader == Some(leader.id) && status.is_current)
-        .filter(|status| !status.is_recovering && !status.is_disk_full && status.saved >= saved)
-        .filter(|status| {
-            status.problems.iter().all(|problem| problem.impact != Impact::NodeUnavailable)
-        })
-        .count();
-    let majority = cluster.log_replicas.len() / 2 + 1;
-    if remaining_count < majority {
-        return Err(format!(
-            "the log needs {majority} healthy replicas, but would have {remaining_count}"
-        ));
-    }
-    Ok(())
-}
-
-fn check_shard_copies(
-    cluster: &ClusterStatus,
-    stopping: &[NodeId],
-    saved: Position,
-) -> Result<(), String> {
-    let map = cluster.shard_map.as_ref().ok_or("no log replica returned the shard map")?;
-    let is_stopping = |worker: &WorkerId| stopping.contains(&NodeId::PageServer(worker.server));
-    let mut remaining_workers = BTreeSet::new();
-    for server in cluster.page_servers.iter().filter_map(|server| server.status.as_ref()) {
-        for (index, status) in (0..).zip(&server.workers) {
-            let worker = WorkerId { server: server.id, index };
-            let is_current = status.checkpointed >= saved && !status.is_disk_full;
-            if status.is_healthy() && is_current && !is_stopping(&worker) {
-                remaining_workers.insert(worker);
-            }
-        }
-    }
-    let affected_shards = map.shards.iter().filter(|copies| copies.serving.iter().any(is_stopping));
-    match affected_shards
-        .filter(|copies| !copies.serving.iter().any(|worker| remaining_workers.contains(worker)))
-        .count()
-    {
-        0 => Ok(()),
-        shard_count => {
-            Err(format!("{shard_count} shards would have no copy that is serving and in sync"))
-        }
-    }
 }
