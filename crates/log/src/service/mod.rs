@@ -167,6 +167,12 @@ impl LeaderService {
         if let Some(headroom_bytes) = proposer.state.get_annotations().memory_headroom {
             limiter.set_earlier_headroom(headroom_bytes);
         }
+        limiter.set_configured_memory(
+            config
+                .page_servers
+                .iter()
+                .map(|server| server.memory_limit.as_u64() / u64::from(server.worker_count.max(1))),
+        );
         let sessions = SessionTracker::new(consensus, &mut proposer);
         let silence = proposer.state.get_annotations().primary_silence;
         let election = Election::new(proposer.state.get_last_fence(), silence);
