@@ -4,7 +4,7 @@ use serde::Deserialize;
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
 use surgepage_disk::DataDirectory;
-use surgepage_log::{GateRecord, Replica};
+use surgepage_log::{GateRecord, Replica, UNKNOWN_ADDRESS};
 use surgepage_protocol::NodeId;
 
 use crate::LogServerError;
@@ -77,7 +77,8 @@ impl LegacyLocation {
     }
 
     /// Returns the record for the recovered `replica`. Without stored addresses, a `config` that has
-    /// no page server of the shard map is another cluster's, so the replica's address is unknown.
+    /// no page server of the shard map may be another cluster's, so the replica's address is unknown
+    /// until a peer of its log reaches it.
     pub fn build_record(mut self, config: &ClusterConfig, replica: &Replica) -> GateRecord {
         if self.has_served {
             self.record.served_epoch = replica.find_end_epoch();
@@ -91,7 +92,7 @@ impl LegacyLocation {
         {
             let id = replica.get_status().id;
             let own_entries = self.record.replicas.0.iter_mut().filter(|entry| entry.id == id);
-            own_entries.for_each(|entry| "unknown".clone_into(&mut entry.address));
+            own_entries.for_each(|entry| UNKNOWN_ADDRESS.clone_into(&mut entry.address));
         }
         self.record
     }

@@ -32,7 +32,7 @@ pub use forced_recovery::{
 };
 pub use gate::{
     ArchiveEvent, GateRecord, HoldReason, OTHER_OWNER_CAUSE, RecoveryAddresses, RefusalReason,
-    ReplicaTable, Verdict,
+    ReplicaTable, UNKNOWN_ADDRESS, Verdict,
 };
 pub use handover::{HEALTH_PROBE_INTERVAL, HandoverCause, LinkSample, PartitionReporter};
 pub use local_log::LocalLog;

@@ -26,6 +26,9 @@ use crate::LocalLog;
 /// How long a started replica waits for an archive that neither answers nor fails.
 const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A replica's own address in the table of a directory of release 0.1.0 that may be a cluster's copy.
+pub const UNKNOWN_ADDRESS: &str = "unknown";
+
 /// Whether a replica may serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -160,6 +163,14 @@ impl Gate {
     pub fn find_other_address(&self) -> Option<&str> {
         let address = &self.record.replicas.find_entry(self.id)?.address;
         (*address != self.address && !PlantedBug::ServeAtAnyAddress.is_active()).then_some(address)
+    }
+
+    /// Takes the configured address for an [`UNKNOWN_ADDRESS`].
+    pub fn confirm_address(&mut self) {
+        for entry in self.record.replicas.0.iter_mut().filter(|entry| entry.id == self.id) {
+            entry.address.clone_from(&self.address);
+        }
+        self.is_record_changed = true;
     }
 
     /// Adopts the newer ones of `moves`, and returns whether the table has changed.

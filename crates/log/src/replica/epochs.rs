@@ -4,11 +4,11 @@ use surgepage_protocol::control::log::{
     DiskTrust, ForceTrust, INTERRUPTED_RECOVERY_PROBLEM, JoinRecovery, OfferShardMap,
 };
 use surgepage_protocol::control::problem::{Impact, Problem};
-use surgepage_protocol::lineage::get_term_sequence;
+use surgepage_protocol::lineage::{ANY_EPOCH, get_term_sequence};
 use surgepage_protocol::{Epoch, ServiceError, Term};
 
 use super::Replica;
-use crate::{Message, RecoveryRequest};
+use crate::{Message, RecoveryRequest, UNKNOWN_ADDRESS};
 
 /// Later terms then stay below 2^63, which a page server's lineage file needs.
 const MAX_RECOVERED_SEQUENCE: u64 = 1 << 30;
@@ -32,6 +32,13 @@ impl Replica {
         if !is_accepted {
             let now = self.consensus.get_time();
             self.peer_processes.reject_other_epoch(now, message.sender, message.incarnation);
+        } else if self.gate.find_other_address() == Some(UNKNOWN_ADDRESS)
+            && peer_epoch != ANY_EPOCH
+            && peer_epoch == self.find_end_epoch()
+        {
+            // The sender is not misplaced, and has reached this replica at the address in its table.
+            self.gate.confirm_address();
+            self.consensus.set_suspended(false);
         }
         is_accepted
     }

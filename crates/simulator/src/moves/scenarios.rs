@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use surgepage_log::{HEALTH_PROBE_INTERVAL, HoldReason, LinkSample, RefusalReason, Verdict};
+use surgepage_log::{
+    GateRecord, HEALTH_PROBE_INTERVAL, HoldReason, LinkSample, RefusalReason, UNKNOWN_ADDRESS,
+    Verdict,
+};
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::{Epoch, ReplicaId};
 
@@ -250,6 +253,25 @@ fn copy_at_former_addresses_serves_nothing_and_lists_no_move() {
         for index in copies {
             assert_eq!(site.get_replica(index).unwrap().build_log_view().moved_replicas, []);
         }
+    });
+}
+
+#[test]
+fn unknown_address_is_confirmed_only_by_a_peer_that_has_the_log() {
+    run_scenario(3, false, |site| {
+        let config = site.edit_addresses(0..3);
+        let sources = [Some(0), Some(1), None].into_iter().enumerate();
+        let copies = Vec::from_iter(sources.map(|(id, source)| site.add_host(&config, id, source)));
+        site.stop_process(2);
+        for index in [copies[0], copies[1], 2] {
+            let host = &mut site.hosts[index];
+            let mut record = GateRecord::new(&host.config);
+            record.replicas.0[host.id.0 as usize].address = UNKNOWN_ADDRESS.to_owned();
+            host.stored_record = Some(record);
+        }
+        site.restart_hosts(&copies);
+        site.start_process(2);
+        site.assert_not_serving(&copies[..2], MISPLACED);
     });
 }
 
