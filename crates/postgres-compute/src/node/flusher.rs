@@ -143,9 +143,13 @@ impl WalFlusher {
         event: &AsyncFd<File>,
     ) -> Result<()> {
         writer.check_recovery_end(Position(self.queue.get_recovery_end()))?;
+        let previous_log_end = writer.shipper.get_initial_log_end();
         loop {
             let saved = writer.save_records(Position(flush.end)).await?;
-            if self.saved_position.swap(saved.0, SeqCst) == 0 {
+            // The previous primary renews its lease until the log grows. A flush at the end of a
+            // segment can be inside the first record, and then saves nothing.
+            let previous = Position(self.saved_position.swap(saved.0, SeqCst));
+            if previous <= previous_log_end && previous_log_end < saved {
                 wait_for_previous_lease().await;
             }
             self.queue.complete_flush(flush, saved.0);
