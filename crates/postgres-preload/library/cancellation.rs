@@ -31,8 +31,10 @@ struct HeldLocks {
 }
 
 unsafe extern "C" {
+    static mut ClientConnectionLost: c_int;
     static mut CritSectionCount: u32;
     static mut InterruptHoldoffCount: u32;
+    static mut InterruptPending: c_int;
     static mut ProcDiePending: c_int;
     static mut QueryCancelPending: c_int;
     static mut TransactionTimeoutPending: c_int;
@@ -128,14 +130,17 @@ fn has_owner_aborted() -> bool {
     }
 }
 
+/// Returns whether PostgreSQL will end the statement or the session at its next check.
 pub fn is_interrupt_pending() -> bool {
-    let flags = [
-        &raw const QueryCancelPending,
-        &raw const ProcDiePending,
-        &raw const TransactionTimeoutPending,
-    ];
     // SAFETY: each flag is a `sig_atomic_t` that this process's signal handlers write.
-    flags.into_iter().any(|flag| unsafe { flag.read_volatile() } != 0)
+    let is_set = |flag: *const c_int| unsafe { flag.read_volatile() } != 0;
+    // The last two causes stay set after they have been handled.
+    is_set(&raw const QueryCancelPending)
+        || is_set(&raw const ProcDiePending)
+        || is_set(&raw const TransactionTimeoutPending)
+        || (is_set(&raw const InterruptPending)
+            && (is_set(&raw const ClientConnectionLost)
+                || crate::conflict::is_conflict_signalled()))
 }
 
 unsafe extern "C" fn report_interrupt(_argument: Opaque) {

@@ -1,17 +1,50 @@
 //! Finds the snapshots that a record invalidates, which holds even if its redo is skipped, and
-//! tells sessions which conflict replay waits for.
+//! tells sessions whether replay waits for their transactions.
 
+use std::ffi::c_int;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::shared::get_shared_state;
+use crate::libc;
+use crate::postgres::{self, Opaque};
 
 const BTREE: u8 = 11;
 const GIST: u8 = 14;
 
-unsafe extern "C" {
-    static mut MyDatabaseId: u32;
-    static mut TransactionXmin: u32;
+const SNAPSHOT_WAIT_EVENT: u32 = 0x0800_002c;
+const TABLESPACE_WAIT_EVENT: u32 = 0x0800_002d;
+
+/// `VirtualTransactionId`. A local id of 0 is no transaction.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct VirtualTransactionId {
+    process_number: c_int,
+    local_id: u32,
 }
+
+/// `PGPROC`.
+#[repr(C)]
+struct Process {
+    _queue_and_transaction_ids: [u8; 68],
+    transaction: VirtualTransactionId,
+    _database_and_role: [u8; 13],
+    is_conflict_signalled: bool,
+}
+
+unsafe extern "C" {
+    static MaxBackends: c_int;
+    static mut MyProc: *const Process;
+    static mut my_wait_event_info: *const u32;
+
+    fn GetConflictingVirtualXIDs(horizon: u32, database: u32) -> *const VirtualTransactionId;
+    fn clock_nanosleep(clock: c_int, flags: c_int, duration: Opaque, remainder: Opaque) -> c_int;
+}
+
+/// For each process number, the local id of its last transaction for which replay has waited.
+static AWAITED_TRANSACTIONS: OnceLock<&[AtomicU32]> = OnceLock::new();
+/// In the startup process, the address of the one array in which PostgreSQL lists them.
+static WAIT_LIST_ADDRESS: OnceLock<usize> = OnceLock::new();
 
 /// Returns the conflict horizon of a record that names pages, and whether the relation is a
 /// catalog. `kind` is the resource manager's id and the high bits of `xl_info`.
@@ -38,34 +71,79 @@ pub fn find_snapshot_conflict(kind: (u8, u8), main_data: &[u8]) -> Option<(u32, 
     Some((horizon, main_data[flags_offset] & catalog_mask != 0))
 }
 
-/// Returns the database and the conflict horizon of a record that reuses a deleted index page.
-///
-/// # Safety
-/// `main_data` must be the main data of a record of `kind`.
-pub unsafe fn find_reuse_conflict(kind: (u8, u8), main_data: *const u8) -> Option<(u32, u32)> {
-    // SAFETY: both records start with a locator, a block number and a 64-bit transaction id.
-    let read_fields = || unsafe { main_data.cast::<[u32; 5]>().read() };
-    let [_, database, _, _, horizon] =
-        matches!(kind, (BTREE, 0xd0) | (GIST, 0x20)).then(read_fields)?;
-    Some((database, horizon))
+pub fn get_shared_memory_bytes() -> usize {
+    // SAFETY: the variable is constant from `shmem_request_hook` on.
+    unsafe { MaxBackends as usize * size_of::<AtomicU32>() }
 }
 
-/// Runs `action`, in which the startup process waits for the snapshots in `database` whose xmin is
-/// at most `horizon`. Database 0 has the shared catalogs.
-pub fn run_with_conflict((database, horizon): (u32, u32), action: impl FnOnce()) {
-    let conflict = &get_shared_state().snapshot_conflict;
-    conflict.store(u64::from(database) << 32 | u64::from(horizon), SeqCst);
-    action();
-    conflict.store(0, SeqCst);
+/// Runs in `shmem_startup_hook`.
+pub fn attach_shared_memory() {
+    let byte_count = get_shared_memory_bytes();
+    // SAFETY: the allocation is aligned, lasts as long as the server, and has the same address in
+    // every child.
+    AWAITED_TRANSACTIONS.get_or_init(|| unsafe {
+        let name = c"surgepage conflicts".as_ptr();
+        let memory = postgres::ShmemInitStruct(name, byte_count, &mut false).cast::<u8>();
+        memory.write_bytes(0, byte_count);
+        std::slice::from_raw_parts(memory.cast(), MaxBackends as usize)
+    });
 }
 
-/// Returns whether the startup process waits for a snapshot of this session.
-pub fn has_conflicting_snapshot() -> bool {
-    let conflict = get_shared_state().snapshot_conflict.load(SeqCst);
-    let (database, horizon) = ((conflict >> 32) as u32, conflict as u32);
-    // SAFETY: the variables are private to this single-threaded process.
-    let (own_database, xmin) = unsafe { (MyDatabaseId, TransactionXmin) };
-    [0, own_database].contains(&database)
-        && ![horizon, xmin].contains(&0)
-        && horizon.wrapping_sub(xmin).cast_signed() >= 0
+/// Runs in the startup process before its first redo.
+pub fn locate_wait_list() {
+    // SAFETY: the process holds no lock. Each call returns the same allocation.
+    WAIT_LIST_ADDRESS.get_or_init(|| unsafe { GetConflictingVirtualXIDs(0, 0) } as usize);
+}
+
+/// Replay lists the conflicting transactions once, and sleeps until each has ended, even if it no
+/// longer has the snapshot. PostgreSQL has no hook there, so the sleep publishes the list.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn nanosleep(duration: Opaque, remainder: Opaque) -> c_int {
+    const CLOCK_MONOTONIC: c_int = 1;
+    // SAFETY: the pointer to the wait event is always valid. The list ends with an invalid id, and
+    // the arguments are the caller's.
+    unsafe {
+        if let Some(&address) = WAIT_LIST_ADDRESS.get()
+            && [SNAPSHOT_WAIT_EVENT, TABLESPACE_WAIT_EVENT].contains(&*my_wait_event_info)
+        {
+            let list = (0..).map(|index| *(address as *const VirtualTransactionId).add(index));
+            for transaction in list.take_while(|transaction| transaction.local_id != 0) {
+                if let Some(entry) = find_entry(transaction) {
+                    entry.store(transaction.local_id, SeqCst);
+                }
+            }
+        }
+        match clock_nanosleep(CLOCK_MONOTONIC, 0, duration, remainder) {
+            0 => 0,
+            error => {
+                *libc::__errno_location() = error;
+                -1
+            }
+        }
+    }
+}
+
+fn find_entry(transaction: VirtualTransactionId) -> Option<&'static AtomicU32> {
+    let entry = AWAITED_TRANSACTIONS.get()?.get(transaction.process_number as usize);
+    entry.filter(|_| transaction.local_id != 0)
+}
+
+/// Returns the local id of this session's transaction, or 0 if it has none or has aborted.
+pub fn get_local_transaction_id() -> u32 {
+    // SAFETY: a session has an entry, and only its own process writes the field.
+    unsafe { (*MyProc).transaction.local_id }
+}
+
+/// Returns whether replay waits for the end of this session's transaction, because of a snapshot
+/// that it has or had, or to drop a tablespace.
+pub fn is_transaction_awaited() -> bool {
+    // SAFETY: a session has an entry, and only its own process writes the field.
+    let transaction = unsafe { (*MyProc).transaction };
+    find_entry(transaction).is_some_and(|entry| entry.load(SeqCst) == transaction.local_id)
+}
+
+/// Returns whether replay has told this process to end its transaction or its session.
+pub fn is_conflict_signalled() -> bool {
+    // SAFETY: the entry is null or is never freed. The startup process writes the flag.
+    unsafe { !MyProc.is_null() && (&raw const (*MyProc).is_conflict_signalled).read_volatile() }
 }

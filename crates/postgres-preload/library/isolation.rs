@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use crate::message::SERVING_DEADLINE_PATH;
 use crate::postgres::{self, Opaque};
-use crate::report;
+use crate::{libc, report};
 
 /// `ERRCODE_CANNOT_CONNECT_NOW`, at which libpq tries its next host.
 const CANNOT_CONNECT_NOW: &[u8; 5] = b"57P03";
@@ -18,6 +18,10 @@ const CANNOT_CONNECT_NOW: &[u8; 5] = b"57P03";
 static CLIENT_SOCKET: AtomicI32 = AtomicI32::new(-1);
 
 unsafe extern "C" {
+    static mut ClientConnectionLost: c_int;
+    static mut InterruptPending: c_int;
+
+    fn SetLatch(latch: Opaque);
     safe fn shutdown(socket: c_int, direction: c_int) -> c_int;
 }
 
@@ -41,8 +45,18 @@ pub unsafe fn check_connection(port: Opaque) {
     }
 }
 
-/// A process that waits for a commit cannot be ended, but its client can be released.
+/// A process that waits for a commit cannot be ended, but its client can be released. Any other
+/// ends, so that its statement takes no effect after the client has got an error.
 extern "C" fn close_connection(_signal: c_int) {
     const SHUT_RDWR: c_int = 2;
-    shutdown(CLIENT_SOCKET.load(Relaxed), SHUT_RDWR);
+    // SAFETY: the flags are `sig_atomic_t`. Setting a latch is async-signal-safe, but can change
+    // `errno`.
+    unsafe {
+        let errno = *libc::__errno_location();
+        (&raw mut ClientConnectionLost).write_volatile(1);
+        (&raw mut InterruptPending).write_volatile(1);
+        shutdown(CLIENT_SOCKET.load(Relaxed), SHUT_RDWR);
+        SetLatch(postgres::MyLatch);
+        *libc::__errno_location() = errno;
+    }
 }

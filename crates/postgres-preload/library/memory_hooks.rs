@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crate::postgres::{self, Hook};
 use crate::shared::{LOCK_COUNT, SEGMENT_LOCKS, STATE, SharedState, get_catch_up_end};
-use crate::{server_state, wal_control};
+use crate::{conflict, server_state, wal_control};
 
 const NAME: &CStr = c"surgepage";
 
@@ -29,6 +29,7 @@ unsafe extern "C" fn request_memory() {
             previous_hook();
         }
         postgres::RequestAddinShmemSpace(size_of::<SharedState>());
+        postgres::RequestAddinShmemSpace(conflict::get_shared_memory_bytes());
         postgres::RequestNamedLWLockTranche(NAME.as_ptr(), LOCK_COUNT as i32);
     }
 }
@@ -45,6 +46,7 @@ unsafe extern "C" fn initialize_memory() {
         SEGMENT_LOCKS.store(postgres::GetNamedLWLockTranche(NAME.as_ptr()), Relaxed);
         server_state::attach_vacuum_table();
         wal_control::attach_wal_control();
+        conflict::attach_shared_memory();
         let state: *mut SharedState =
             postgres::ShmemInitStruct(NAME.as_ptr(), size_of::<SharedState>(), &mut false).cast();
         state.write_bytes(0, 1);

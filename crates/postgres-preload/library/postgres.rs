@@ -299,11 +299,10 @@ pub fn is_io_worker() -> bool {
     unsafe { MyBackendType == IO_WORKER_BACKEND }
 }
 
-/// Returns whether this process runs the statements of an authenticated client.
-pub fn has_client_session() -> bool {
-    const CLIENT_BACKEND: c_int = 1;
-    // SAFETY: the variables are private to this single-threaded process.
-    unsafe { MyBackendType == CLIENT_BACKEND && MyDatabaseId != 0 }
+/// Returns whether this process is connected to a database.
+pub fn has_database() -> bool {
+    // SAFETY: the variable is private to this single-threaded process.
+    unsafe { MyDatabaseId != 0 }
 }
 
 /// Returns whether the node, which has opened, replays no further WAL.

@@ -83,6 +83,10 @@ pub fn wait_for_lease() {
         std::thread::sleep(PRIMARY_LEASE);
         ProcessInterrupts();
     }
+    // The session may have been closed during the last request, and a utility statement may not check.
+    if crate::cancellation::is_interrupt_pending() {
+        ProcessInterrupts();
+    }
 }
 
 /// Runs before a utility statement with the node tag `tag`. A session can always roll back its

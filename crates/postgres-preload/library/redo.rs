@@ -16,7 +16,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::cache::invalidate_replayed_pages;
-use crate::conflict::{find_reuse_conflict, find_snapshot_conflict, run_with_conflict};
+use crate::conflict::find_snapshot_conflict;
 use crate::missing_database::{
     is_database_missing, mark_database_missing, remove_abandoned_copies,
 };
@@ -140,9 +140,7 @@ pub unsafe fn replay_or_skip_record(reader: *mut WalReader) {
         if let Some((horizon, is_catalog)) = find_snapshot_conflict(kind, data) {
             let locator = first_tag.locator;
             // SAFETY: the startup process holds no lock.
-            run_with_conflict((locator.0[1], horizon), || unsafe {
-                postgres::ResolveRecoveryConflictWithSnapshot(horizon, is_catalog, locator)
-            });
+            unsafe { postgres::ResolveRecoveryConflictWithSnapshot(horizon, is_catalog, locator) };
         }
         clears_map = clears_map_bits(kind, data);
         let tags = list_changed_pages(clears_map);
@@ -161,11 +159,7 @@ pub unsafe fn replay_or_skip_record(reader: *mut WalReader) {
     // number and a locator.
     unsafe {
         if adapt_record(kind, (*record).transaction_id, (*record).main_data) {
-            let redo = STOCK_REDO.get().expect("the hook is installed")[usize::from(kind.0)];
-            match find_reuse_conflict(kind, (*record).main_data) {
-                Some(conflict) => run_with_conflict(conflict, || redo(reader)),
-                None => redo(reader),
-            }
+            STOCK_REDO.get().expect("the hook is installed")[usize::from(kind.0)](reader);
         }
         if kind.0 == XLOG_SWITCH.0 {
             full_page_writes::record_redo(kind, (*record).main_data, end);

@@ -37,6 +37,7 @@ pub fn register_startup_process() {
     REGISTRATION.call_once(|| {
         // SAFETY: the handler is async-signal-safe.
         unsafe { signal(SIGNAL, update_delays) };
+        crate::conflict::locate_wait_list();
         get_shared_state().startup_process_id.store(std::process::id(), SeqCst);
     });
 }

@@ -26,8 +26,12 @@ pub fn raise_error(reason: String) {
 
 /// Like [`raise_error`], with the SQLSTATE `code`.
 pub fn raise_error_with_code(code: &[u8; 5], reason: String) {
-    let code = code.iter().rfold(0, |code, digit| code << 6 | c_int::from(digit - b'0'));
-    report_message(postgres::ERROR, code, reason);
+    report_message(postgres::ERROR, encode_error_code(code), reason);
+}
+
+/// Converts a SQLSTATE as `MAKE_SQLSTATE` does.
+pub fn encode_error_code(code: &[u8; 5]) -> c_int {
+    code.iter().rfold(0, |code, digit| code << 6 | c_int::from(digit - b'0'))
 }
 
 pub fn log_warning(message: String) {

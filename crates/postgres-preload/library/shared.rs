@@ -42,8 +42,6 @@ pub struct SharedState {
     pub lease_renewal_time: AtomicU64,
     /// In recovery, the end of the last record whose redo has begun to clear visibility map bits.
     pub map_read_position: AtomicU64,
-    /// See [`crate::conflict::run_with_conflict`]. It is 0 at other times.
-    pub snapshot_conflict: AtomicU64,
     pub is_promotion_pending: AtomicBool,
     /// Whether replay has met settings of a primary that are above this server's.
     pub lacks_capacity: AtomicBool,

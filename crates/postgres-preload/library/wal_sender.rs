@@ -3,7 +3,7 @@
 //! PostgreSQL's flush position can be inside a record, but the log saves whole records. After a
 //! crash the next primary writes other bytes there, and a receiver would keep the old ones.
 
-use std::ffi::c_char;
+use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -20,7 +20,7 @@ type SendFunction = unsafe extern "C" fn(tag: c_char, body: *const u8, length: u
 struct ConnectionMethods {
     _reset_and_flush: [usize; 3],
     has_pending_output: extern "C" fn() -> bool,
-    _send_message: usize,
+    send_message: extern "C" fn(tag: c_char, body: *const u8, length: usize) -> c_int,
     /// Only WAL senders call it.
     queue_message: SendFunction,
 }
@@ -39,9 +39,21 @@ pub fn install_send_hook() {
     unsafe {
         let methods = *PqCommMethods;
         STOCK_METHODS.get_or_init(|| methods);
-        PqCommMethods =
-            Box::leak(Box::new(ConnectionMethods { queue_message, has_pending_output, ..methods }));
+        PqCommMethods = Box::leak(Box::new(ConnectionMethods {
+            queue_message,
+            send_message,
+            has_pending_output,
+            ..methods
+        }));
     }
+}
+
+extern "C" fn send_message(tag: c_char, body: *const u8, length: usize) -> c_int {
+    const READY_FOR_QUERY: u8 = b'Z';
+    if tag as u8 == READY_FOR_QUERY {
+        crate::read_consistency::prepare_next_statement();
+    }
+    (STOCK_METHODS.get().expect("the hook is installed").send_message)(tag, body, length)
 }
 
 /// A WAL sender calls this before each send. It would take a promotion for the end of its timeline,

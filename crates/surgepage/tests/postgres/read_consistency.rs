@@ -1,5 +1,8 @@
 //! `surgepage.read_consistency = 'latest'`.
 
+mod comparison;
+mod connection;
+
 use anyhow::Result;
 use surgepage_postgres_compute::request_promotion;
 
