@@ -146,7 +146,7 @@ impl LogState {
 
     pub(crate) fn get_last_fence(&self) -> Fence {
         let is_open = self.find_open_exclusive_writer().is_some();
-        Fence { writer: self.exclusive_writer, is_open }
+        Fence { writer: self.exclusive_writer, is_open, last_writer: self.last_writer }
     }
 
     /// Iterates over the open sessions, each with its last sequence number.

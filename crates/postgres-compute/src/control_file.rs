@@ -20,6 +20,7 @@ const TIMELINE_OFFSET: usize = 48;
 const MIN_RECOVERY_POINT_OFFSET: usize = 136;
 const WAL_LEVEL_OFFSET: usize = 172;
 const WAL_LOG_HINTS_OFFSET: usize = 176;
+const TRACK_COMMIT_TIMESTAMP_OFFSET: usize = 200;
 const WAL_SEGMENT_BYTES_OFFSET: usize = 228;
 const CHECKSUM_VERSION_OFFSET: usize = 252;
 const CRC_OFFSET: usize = 292;
@@ -104,6 +105,10 @@ impl ControlFile {
 
     pub fn has_minimal_wal_level(&self) -> bool {
         self.read_u32(WAL_LEVEL_OFFSET) == 0
+    }
+
+    pub fn tracks_commit_timestamps(&self) -> bool {
+        self.bytes[TRACK_COMMIT_TIMESTAMP_OFFSET] != 0
     }
 
     pub fn has_page_checksums(&self) -> bool {

@@ -20,6 +20,9 @@ pub enum ComputeError {
     /// A takeover needs a higher value of a setting that PostgreSQL reads only at its start.
     #[error("{0}")]
     InsufficientSetting(String),
+    /// A new primary could run beside the stock server from which the database came.
+    #[error("{0}")]
+    StockServerMayRun(String),
     /// The peer of a replication connection sent something unexpected.
     #[error("replication protocol error: {0}")]
     Protocol(String),

@@ -48,11 +48,13 @@ impl Client {
         Ok(Writer::start(self, self.request_session(true, None, Some(condition)).await?, true))
     }
 
-    /// Returns the condition that no exclusive writer opens after this call.
+    /// Returns the condition that no writer opens after this call.
     pub async fn find_fence_condition(&self) -> Result<FenceCondition, ClientError> {
         let fence = self.shared.log_service.call_leader(&GetLastFence {}, self.timeout);
         // The saved position confirms the epoch, and that the log accepts appends.
-        Ok(FenceCondition::new(tokio::try_join!(self.get_saved_position(), fence)?.1.writer))
+        let (_, fence) = tokio::try_join!(self.get_saved_position(), fence)?;
+        let last_writer = Some(fence.last_writer);
+        Ok(FenceCondition { last_writer, ..FenceCondition::new(fence.writer) })
     }
 
     async fn open_session(

@@ -4,6 +4,7 @@
 //! Losing it only delays a takeover: a nominee becomes the primary through a fence that names the
 //! session it replaces.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -146,6 +147,14 @@ impl Tenure {
     }
 }
 
+/// An operator's choice of the next primary.
+struct PendingSwitchover {
+    node_id: u64,
+    expiry_time: Duration,
+    /// When the node had passed its checks, and the primary was asked to shut down.
+    shutdown_start_time: OnceCell<Duration>,
+}
+
 #[derive(Default)]
 pub(super) struct Election {
     /// The time for which this leader has run.
@@ -155,8 +164,7 @@ pub(super) struct Election {
     tenure: Tenure,
     nominees: Vec<u64>,
     nomination_time: Duration,
-    /// The node that an operator has chosen, and when that choice expires.
-    switchover: Option<(u64, Duration)>,
+    switchover: Option<PendingSwitchover>,
     /// The node that would be nominated first.
     pub successor: Option<u64>,
 }
@@ -227,7 +235,7 @@ impl Election {
             let is_stopping = node.state.role == NodeRole::Stopping;
             clock - node.report_time < if is_stopping { CANDIDATE_TIMEOUT } else { REMOVAL_TIMEOUT }
         });
-        self.switchover.take_if(|(_, expiry_time)| *expiry_time <= clock);
+        self.switchover.take_if(|switchover| switchover.expiry_time <= clock);
         self.successor = self.choose_candidate(|_| true);
         let nominees = std::mem::take(&mut self.nominees).into_iter();
         self.nominees = nominees.filter(|id| self.may_replace_primary(*id)).collect();
@@ -260,9 +268,16 @@ impl Election {
         }
         let lag_bytes = log_end.bytes_since(state.position);
         self.nodes.insert(id, Node { state, lag_bytes, first_report_time, report_time: clock });
+        let (nominee, condition) = (Some(id), FenceCondition::new(self.tenure.fence.writer));
         Ok(if self.is_nominated(id) {
-            let condition = FenceCondition::new(self.tenure.fence.writer);
-            Directive::TakeOver(FenceCondition { nominee: Some(id), ..condition })
+            Directive::TakeOver(FenceCondition { nominee, ..condition })
+        } else if let Some(switchover) = self.find_switchover(id) {
+            match switchover.shutdown_start_time.get() {
+                None => {
+                    Directive::TakeOver(FenceCondition { nominee, is_dry_run: true, ..condition })
+                }
+                Some(_) => Directive::Wait,
+            }
         } else if self.tenure.has_ended() && self.nominees.is_empty() && self.can_take_over(id) {
             Directive::Wait
         } else {
@@ -270,19 +285,25 @@ impl Election {
         })
     }
 
-    /// Fails unless a session with `condition` may open now, at `log_end`.
+    /// Fails unless a session with `condition` may open now, at `log_end`. The first request of a
+    /// switchover's node fails, and starts the primary's shutdown.
     pub fn check_condition(
         &self,
         condition: FenceCondition,
         log_end: Position,
     ) -> Result<(), ServiceError> {
-        let (FenceCondition { replaced_writer, nominee, max_log_end }, last_writer) =
+        let (FenceCondition { replaced_writer, nominee, max_log_end, is_dry_run, .. }, last_writer) =
             (condition, self.tenure.fence.writer);
         let reason = if PlantedBug::IgnoreFenceCondition.is_active() {
             return Ok(());
         } else if replaced_writer != last_writer {
             format!("exclusive session {last_writer} has opened since {replaced_writer}")
-        } else if nominee.is_some_and(|id| !self.is_nominated(id)) {
+        } else if let Some(id) = nominee.filter(|id| !self.is_nominated(*id))
+            && let Some(switchover) = self.find_switchover(id)
+        {
+            switchover.shutdown_start_time.get_or_init(|| self.clock);
+            format!("the holder of session {last_writer} shuts down first")
+        } else if is_dry_run || nominee.is_some_and(|id| !self.is_nominated(id)) {
             format!("the node is no longer nominated to replace session {last_writer}")
         } else if let Some(max_log_end) = max_log_end.filter(|max| log_end > *max) {
             format!("session {last_writer} has appended after max_log_end {max_log_end}")
@@ -313,13 +334,64 @@ impl Election {
                 Some(candidacy) => match &candidacy.failure {
                     Some(failure) => format!("cannot take over: {failure}"),
                     None => {
-                        self.switchover = Some((id, self.clock + SWITCHOVER_TIMEOUT));
+                        // A primary that shuts down for one node does so for another too.
+                        let previous = self.switchover.take();
+                        self.switchover = Some(PendingSwitchover {
+                            node_id: id,
+                            expiry_time: self.clock + SWITCHOVER_TIMEOUT,
+                            shutdown_start_time: previous
+                                .map(|previous| previous.shutdown_start_time)
+                                .unwrap_or_default(),
+                        });
                         return Ok(());
                     }
                 },
             },
         };
         Err(ServiceError::invalid(format!("{name:.100} {reason}")))
+    }
+
+    /// Returns whether the primary must shut down, because a switchover's node is ready.
+    pub fn is_shutdown_requested(&self) -> bool {
+        self.switchover.as_ref().is_some_and(|switchover| {
+            switchover.shutdown_start_time.get().is_some() && self.can_take_over(switchover.node_id)
+        })
+    }
+
+    /// Returns the switchover to the node `id`, if that can take over.
+    fn find_switchover(&self, id: u64) -> Option<&PendingSwitchover> {
+        self.switchover
+            .as_ref()
+            .filter(|switchover| switchover.node_id == id && self.can_take_over(id))
+    }
+
+    /// Returns whether the node of `switchover` must wait for the primary's clean shutdown.
+    fn awaits_shutdown(&self, switchover: &PendingSwitchover) -> bool {
+        let is_holder = |node: &&Node| node.state.writer == Some(self.tenure.fence.writer);
+        let candidacy = self.nodes[&switchover.node_id].state.candidacy.as_ref();
+        let failover_after = candidacy.map(|terms| terms.failover_after).unwrap_or_default();
+        match (switchover.shutdown_start_time.get(), self.nodes.values().find(is_holder)) {
+            _ if self.tenure.has_ended() => false,
+            (Some(&time), _) => self.clock - time < self.tenure.select_timeout(failover_after),
+            (None, Some(node)) => node.state.accepts_shutdown_request && self.is_reachable(node),
+            // The first report of a running primary may still come.
+            (None, None) => self.clock - self.tenure.start_time < UNREACHABLE_TIMEOUT,
+        }
+    }
+
+    /// Returns whether the primary has made way for another node than `id`, which has not failed.
+    fn is_reserved_for_other_node(&self, id: u64) -> bool {
+        let is_working = |node: &Node| {
+            self.is_reachable(node)
+                && node.state.candidacy.as_ref().is_some_and(|terms| terms.failure.is_none())
+        };
+        self.switchover.as_ref().is_some_and(
+            |PendingSwitchover { node_id, shutdown_start_time, .. }| {
+                *node_id != id
+                    && shutdown_start_time.get().is_some()
+                    && self.nodes.get(node_id).is_some_and(is_working)
+            },
+        )
     }
 
     /// Returns the nodes by name. A restarted node replaces the entry of its previous process.
@@ -341,7 +413,12 @@ impl Election {
                 (true, false) => node.state.role,
             };
             let state = NodeState { role, ..node.state.clone() };
-            NodeEntry { state, lag_bytes: node.lag_bytes, is_successor: self.successor == Some(id) }
+            NodeEntry {
+                state,
+                lag_bytes: node.lag_bytes,
+                is_successor: self.successor == Some(id),
+                report_age: self.clock - node.report_time,
+            }
         };
         let nodes = self.list_current_nodes().into_iter().map(create_entry).collect();
         NodeList { nodes, is_complete: self.clock >= LISTING_DELAY }
@@ -395,8 +472,7 @@ impl Election {
     }
 
     fn is_nominated(&self, id: u64) -> bool {
-        let is_chosen = self.switchover.is_some_and(|(chosen_id, _)| chosen_id == id);
-        (is_chosen && self.can_take_over(id))
+        self.find_switchover(id).is_some_and(|switchover| !self.awaits_shutdown(switchover))
             || (self.nominees.contains(&id) && self.may_replace_primary(id))
     }
 
@@ -410,6 +486,7 @@ impl Election {
     fn may_replace_primary(&self, id: u64) -> bool {
         let Some(Node { state, .. }) = self.nodes.get(&id) else { return false };
         self.can_take_over(id)
+            && !self.is_reserved_for_other_node(id)
             && state.candidacy.as_ref().is_some_and(|terms| {
                 self.tenure.compute_expiry_time(terms.failover_after) <= self.clock
                     || self.tenure.lacks_storage(state, terms.failover_after)

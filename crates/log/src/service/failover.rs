@@ -65,6 +65,7 @@ impl LeaderService {
             has_successor: self.election.successor.is_some(),
             is_successor: self.election.successor == Some(id),
             full_worker: self.admission.limiter.find_full_worker(),
+            requests_shutdown: self.election.is_shutdown_requested(),
         })
     }
 }

@@ -27,6 +27,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// hardly any log entries.
 const MIN_REPLICATED_IDLE_TIME: Duration = Duration::from_secs(2);
 
+/// How long shared sessions wait to open after one of them has outdated the condition of an
+/// exclusive request. They would otherwise outdate each repetition of it.
+const SHARED_OPEN_DELAY: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct SessionTracker {
     term: Term,
@@ -37,6 +41,8 @@ pub(super) struct SessionTracker {
     unseen_writer: Option<WriterId>,
     /// Each session's last sequence number, and the `clock` at its latest activity.
     activity: BTreeMap<WriterId, (u64, Duration)>,
+    /// No shared session opens before `clock` has reached this.
+    shared_open_time: Duration,
 }
 
 impl SessionTracker {
@@ -122,9 +128,19 @@ impl SessionTracker {
         }
         if let Some(condition) = holder.fence_condition {
             election.check_condition(condition, proposer.get_log_end())?;
+            let last_writer = proposer.state.last_writer;
+            if let Some(expected) = condition.last_writer.filter(|id| *id != last_writer) {
+                self.shared_open_time = self.clock + SHARED_OPEN_DELAY;
+                let reason = format!("session {last_writer} has opened since {expected}");
+                return Err(ServiceError::Fenced { reason });
+            }
         }
         holder.fence_condition.take_if(|condition| condition.nominee.is_none());
-        if !is_exclusive {
+        if is_exclusive {
+            self.shared_open_time = Duration::ZERO;
+        } else if self.clock < self.shared_open_time {
+            return Err(ServiceError::unavailable("an exclusive session is about to open"));
+        } else {
             self.close_expired_exclusive_writer(proposer)?;
         }
         let state = &proposer.state;

@@ -411,6 +411,8 @@ impl ComputeNode {
             feedback: feedback.subscribe(),
             postmaster_id: postmaster.id,
             settings_check: Default::default(),
+            tracks_commit_timestamps: settings.get_value::<String>("track_commit_timestamp")?
+                == "on",
             capacity_settings,
         };
         tasks.spawn(promoter.serve_requests(promotion_listener, nominations));

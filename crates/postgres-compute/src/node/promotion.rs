@@ -19,7 +19,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::directory::DATA_DIRECTORY_NAME;
-use super::promotion_check::{SettingsCheck, prepare_promotion};
+use super::promotion_check::{SettingsCheck, check_commit_timestamps, prepare_promotion};
 use super::{NodeContext, Role, durable_files, retry_takeover, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
@@ -56,6 +56,8 @@ pub struct Promoter {
     /// A read node's values, in the control file's order.
     pub capacity_settings: [u32; 5],
     pub settings_check: SettingsCheck,
+    /// A read node's `track_commit_timestamp`.
+    pub tracks_commit_timestamps: bool,
 }
 
 type Nomination = (FenceCondition, oneshot::Sender<Result<Position>>);
@@ -151,6 +153,9 @@ impl Promoter {
             Ok(promotion) => promotion,
             Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
         };
+        if !self.tracks_commit_timestamps {
+            check_commit_timestamps(&self.context.data_directory).await?;
+        }
         self.context.member.update_run(|run| run.fence_condition = Some(condition));
         let log_end = retry_takeover(&self.context).await?;
         if let Err(error) = self.end_recovery(log_end).await {

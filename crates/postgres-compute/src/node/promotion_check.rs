@@ -18,7 +18,7 @@ use walkdir::WalkDir;
 use super::NodeContext;
 use super::postmaster::is_postmaster_ready;
 use crate::control_file::ControlFile;
-use crate::error::{Result, WithPath, refuse};
+use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::log_reader::{exclude_final_switch, find_last_record_end};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -145,6 +145,28 @@ pub fn check_capacity(data_directory: &Path, capacity_settings: [u32; 5]) -> Res
         }
     }
     Ok(())
+}
+
+/// Fails if the primary tracks commit timestamps. The promotion of a node that has started without
+/// that setting would delete them, whatever the configuration says by now.
+pub async fn check_commit_timestamps(data_directory: &Path) -> Result<()> {
+    const READ_ATTEMPT_COUNT: usize = 10;
+    // A read that overlaps PostgreSQL's write fails its CRC.
+    let mut result = ControlFile::read(data_directory);
+    for _ in 1..READ_ATTEMPT_COUNT {
+        if result.is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            result = ControlFile::read(data_directory);
+        }
+    }
+    if !result?.tracks_commit_timestamps() {
+        return Ok(());
+    }
+    Err(ComputeError::InsufficientSetting(
+        "track_commit_timestamp is off on the node but on on the primary, so a promotion would delete \
+         all commit timestamps: restart the node with it on, or use `surgepage postgres start`"
+            .to_owned(),
+    ))
 }
 
 pub fn check_databases(data_directory: &Path) -> Result<()> {

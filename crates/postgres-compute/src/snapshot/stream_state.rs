@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use surgepage_config::file_access::run_unrestricted;
 use surgepage_format::Position;
 use surgepage_postgres::Lsn;
+use surgepage_postgres_preload::message::INHERITED_SUBSCRIPTIONS_PATH;
 
 use super::objects::Manifest;
 use super::store::format_name;
 use super::{MetadataStore, PrimaryId, Snapshot, is_damage};
 use crate::control_file::ControlFile;
-use crate::error::{Result, refuse};
+use crate::error::{ComputeError, Result};
 
 const OBJECT_NAME: &str = "stream";
 const END_DIRECTORY: &str = "stream-ends";
@@ -87,19 +88,39 @@ impl MetadataStore {
         self.store_copies(&format_name(REQUEST_DIRECTORY, &[position.0]), Bytes::new()).await
     }
 
-    /// Like [`Self::check_stream_end`], before a takeover that no operator has started. The streamed
-    /// server may only be restarting, and no fence stops its commits.
+    /// Like [`Self::check_stream_end`], before a takeover that no operator has started. The stock
+    /// server may be restarting or may await its stream, and no fence stops its commits.
     pub async fn check_requested_stream_end(&self, log_end: Position) -> Result<()> {
+        if self.is_unstreamed_base_backup(log_end).await? {
+            return Err(ComputeError::StockServerMayRun(String::from(
+                "the database is a backup of a server that may still run: start `surgepage postgres \
+                 stream`. To give up that server's later commits, run `surgepage postgres end-stream \
+                 --accept-loss`, or `surgepage postgres start` without --role",
+            )));
+        }
         if self.check_stream_end(log_end).await?
             && !self.list_names(REQUEST_DIRECTORY).await?.contains(&[log_end.0])
         {
-            refuse!(
+            return Err(ComputeError::StockServerMayRun(format!(
                 "the streamed primary has shut down at LSN {}, but may start again: to move to \
                  compute nodes, disable it and run `surgepage postgres end-stream DATA_DIRECTORY`",
                 Lsn(log_end)
-            );
+            )));
         }
         Ok(())
+    }
+
+    /// Returns whether the cluster is an import of a running server, and has had no writer.
+    async fn is_unstreamed_base_backup(&self, log_end: Position) -> Result<bool> {
+        Ok(log_end == self.log_start
+            && self.read_complete_record().await?.is_none()
+            && self.find_last_primary().await?.is_none()
+            && self.load_manifest::<StreamState>(OBJECT_NAME).await?.is_none()
+            && self.load_snapshot(log_end).await.map(|snapshot| {
+                // Only a restore or a branch has this file.
+                snapshot.shutdown.is_none()
+                    && !snapshot.user_files.contains_key(INHERITED_SUBSCRIPTIONS_PATH)
+            })?)
     }
 
     /// Fails if a stream was the log's last writer, and is not known to be complete at `log_end`.
@@ -124,13 +145,13 @@ impl MetadataStore {
             return Ok(false);
         }
         let Some(end) = end.filter(is_log_end) else {
-            refuse!(
+            return Err(ComputeError::StockServerMayRun(format!(
                 "the streamed primary is not known to have shut down at LSN {}, so a new primary \
                  could lose its last commits, its unlogged tables and its configuration: shut it \
                  down cleanly while the stream runs, and run `surgepage postgres end-stream \
                  DATA_DIRECTORY`. If it is lost, run `surgepage postgres end-stream --accept-loss`",
                 Lsn(log_end)
-            );
+            )));
         };
         // Only a node on the server's own machine can see this.
         if let Some(path) = &end.data_directory
@@ -138,12 +159,12 @@ impl MetadataStore {
             && control_file.get_identity().system_id == snapshot.identity.system_id
             && (control_file.is_in_production() || control_file.get_checkpoint() >= log_end)
         {
-            refuse!(
+            return Err(ComputeError::StockServerMayRun(format!(
                 "the streamed primary in {} has run since it shut down at LSN {}: stream the rest \
                  of its WAL, or run `surgepage postgres end-stream --accept-loss`",
                 path.display(),
                 Lsn(log_end)
-            );
+            )));
         }
         Ok(end.data_directory.is_some())
     }

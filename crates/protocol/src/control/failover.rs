@@ -36,6 +36,9 @@ pub struct Fence {
     pub writer: WriterId,
     /// Whether it is still open.
     pub is_open: bool,
+    /// The newest session of any kind. A leader of release 0.3.0 omits it.
+    #[serde(default)]
+    pub last_writer: WriterId,
 }
 
 impl Fence {
@@ -56,12 +59,25 @@ pub struct FenceCondition {
     /// The log ends no later than this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_log_end: Option<Position>,
+    /// No session of any kind has opened after this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_writer: Option<WriterId>,
+    /// The request opens no session. It shows that the nominee of a switchover has passed its
+    /// checks, so that the primary may shut down.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_dry_run: bool,
 }
 
 impl FenceCondition {
     /// Creates the condition of a takeover without an election.
     pub fn new(replaced_writer: WriterId) -> Self {
-        Self { replaced_writer, nominee: None, max_log_end: None }
+        Self {
+            replaced_writer,
+            nominee: None,
+            max_log_end: None,
+            last_writer: None,
+            is_dry_run: false,
+        }
     }
 }
 
@@ -126,6 +142,8 @@ pub struct NodeState {
     pub writer: Option<WriterId>,
     /// Present if it takes part in elections.
     pub candidacy: Option<Candidacy>,
+    /// Whether it obeys [`NodeReply::requests_shutdown`], which release 0.3.0 does not.
+    pub accepts_shutdown_request: bool,
 }
 
 /// A node's terms in an election.
@@ -210,6 +228,9 @@ pub struct NodeReply {
     /// While there is one, the primary extends no table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub full_worker: Option<FullWorker>,
+    /// Whether the holder of `fence` must shut down cleanly, for a switchover.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requests_shutdown: bool,
 }
 
 /// What a candidate does next.
@@ -247,10 +268,13 @@ pub struct NodeEntry {
     pub lag_bytes: u64,
     /// Whether it would be the first to replace the primary.
     pub is_successor: bool,
+    /// The time since that report.
+    #[serde(default)]
+    pub report_age: Duration,
 }
 
-/// Nominates a read node although the primary is healthy. The caller repeats the request until that
-/// node has taken over, because the nomination expires.
+/// Nominates a read node although the primary is healthy, and lets the primary shut down once that
+/// node is ready. The caller repeats the request until the takeover, because the nomination expires.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Switchover {
     /// The node's name or address.

@@ -11,11 +11,13 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use surgepage_local_cluster::PortReservation;
 use surgepage_local_postgres::NodeProcess;
-use surgepage_postgres_process::{Installation, run_command};
+use surgepage_postgres_preload::message::PRIMARY_LEASE;
+use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 
 use crate::harness::{BINARY, Session, TestDatabase, assert_error_contains, wait_until};
 use crate::log_proxy::{Partition, ProxiedNode};
 use crate::stream_end::{end_stream, import_server, start_stream, stop_stream};
+use crate::takeover::promote_node;
 
 fn create_start_command(database: &TestDatabase, name: &str, options: &[&str]) -> Command {
     let mut command = database.create_command("start");
@@ -188,6 +190,133 @@ fn successor_of_a_clean_shutdown_keeps_unlogged_tables() -> Result<()> {
     manual.endpoint.run_sql("create table u as select 8")?;
     wait_until("the read node follows", || Ok(third.endpoint.run_sql("table u").is_ok()))?;
     wait_for_roles(&database, "b: read node, c: read node, d: primary")
+}
+
+#[test]
+fn switchover_keeps_unlogged_tables_and_asynchronous_commits() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let options = ["--failover-after=1h", "-csynchronous_commit=off", "-cwal_writer_delay=10s"];
+    let mut manual = database.start_node(&options[1..])?;
+    manual.endpoint.run_sql("create unlogged table u as select 7; create table t as select 0 n")?;
+    let first = start_node(&database, "a", &options)?;
+    let second = start_node(&database, "b", &options)?;
+    let _preferred = start_node(&database, "c", &["--failover-after=1h", "--priority=2"])?;
+    let mut primary = &manual;
+    for (count, (name, node)) in (1..).zip([("a", &first), ("b", &second), ("a", &first)]) {
+        primary.endpoint.run_sql("update t set n = n + 1")?;
+        switch_over(&database, name)?;
+        primary = node;
+        assert_eq!(primary.endpoint.run_sql("select * from u, t")?, format!("7|{count}"));
+        wait_until("the previous primary follows", || {
+            Ok(first.endpoint.is_ready() && second.endpoint.is_ready())
+        })?;
+    }
+    assert!(manual.wait_for_exit()?.success());
+    Ok(())
+}
+
+#[test]
+fn switchover_fences_a_primary_whose_shutdown_stalls() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let (first, second) = (start_node(&database, "a", &[])?, start_node(&database, "b", &[])?);
+    let mut session = Session::connect(&first.endpoint)?;
+    let process_id = session.run_sql("create table t as select 7; select pg_backend_pid()")?;
+    kill(Pid::from_raw(process_id.parse()?), Signal::SIGSTOP)?;
+    switch_over(&database, "b")?;
+    assert_eq!(second.endpoint.run_sql("table t")?, "7");
+    wait_for_roles(&database, "a: read node, b: primary")
+}
+
+#[test]
+fn switchover_to_the_primary_succeeds_only_while_it_answers() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut node = start_node(&database, "a", &[])?;
+    switch_over(&database, "a")?;
+    node.send_signal(Signal::SIGSTOP);
+    let result =
+        run_command(database.create_command("switchover").args(["--timeout=2s", "--to=a"]));
+    node.send_signal(Signal::SIGCONT);
+    assert!(result.is_err(), "{result:?}");
+    Ok(())
+}
+
+#[test]
+fn import_of_a_running_server_gets_no_primary_without_an_operator() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let server = TemporaryServer::start_new(&installation, &["fsync = off"])?;
+    server.endpoint.run_sql("create table t as select 7")?;
+    let database = TestDatabase::import(&server.take_base_backup()?, |_| {})?;
+    let node = start_node(&database, "a", &[])?;
+    wait_until("status names the next step", || {
+        assert_eq!(node.endpoint.run_sql("select pg_is_in_recovery()")?, "t");
+        let mut command = Command::new(BINARY);
+        command.args(["status", "--cluster"]).arg(database.cluster.get_config_path());
+        Ok(String::from_utf8(command.output()?.stdout)?.contains("end-stream --accept-loss"))
+    })?;
+    end_stream(&database, "--accept-loss")?;
+    wait_for_roles(&database, "a: primary")?;
+    assert_eq!(node.endpoint.run_sql("insert into t values (8); table t")?, "7\n8");
+    Ok(())
+}
+
+#[test]
+fn successor_that_started_without_commit_timestamps_keeps_them() -> Result<()> {
+    const QUERY: &str = "select pg_xact_commit_timestamp(xmin) from t";
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let first = database.start_node(&["--name=a", "-ctrack_commit_timestamp=on"])?;
+    let second = start_node(&database, "b", &["--failover-after=1h"])?;
+    let read_node = database.start_node(&["--read-node"])?;
+    first
+        .endpoint
+        .run_sql("alter system set track_commit_timestamp = on; create table t as select 7")?;
+    let expected = first.endpoint.run_sql(QUERY)?;
+    assert_error_contains(promote_node(&database, &read_node), "delete all commit timestamps");
+    switch_over(&database, "b")?;
+    assert_eq!(second.endpoint.run_sql(QUERY)?, expected);
+    Ok(())
+}
+
+#[test]
+fn statement_of_a_closed_session_takes_no_effect_when_the_log_returns() -> Result<()> {
+    const COUNT_CHANGES: &str =
+        "select count(*) from pg_logical_slot_get_changes('s', null, null) where data ~ 'INSERT'";
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let node = ProxiedNode::start(&database, &["--role=auto", "-cwal_level=logical"])?;
+    let run_when_serving = |script: &str| {
+        let mut rows = None;
+        wait_until("the primary answers", || {
+            rows = node.endpoint.run_sql(script).ok();
+            Ok(rows.is_some())
+        })
+        .map(|()| rows.unwrap_or_default())
+    };
+    node.endpoint.run_sql(
+        "create table t (n int); select pg_create_logical_replication_slot('s', 'test_decoding');
+         insert into t values (1)",
+    )?;
+    let statements =
+        [COUNT_CHANGES, "insert into t values (2)", "alter system set work_mem = '7MB'"];
+    let mut sessions = Vec::new();
+    for statement in statements {
+        sessions.push((Session::connect(&node.endpoint)?, statement));
+    }
+    node.set_partition(Partition::Both);
+    // No statement may begin under the last lease.
+    std::thread::sleep(2 * PRIMARY_LEASE);
+    std::thread::scope(|scope| {
+        for (mut session, statement) in sessions {
+            scope.spawn(move || assert!(session.run_sql(statement).is_err()));
+        }
+    });
+    node.set_partition(Partition::None);
+    let query = "select count(*) = 1 from pg_stat_activity where backend_type = 'client backend'";
+    wait_until("the closed sessions have ended", || Ok(run_when_serving(query)? == "t"))?;
+    assert_eq!(run_when_serving(COUNT_CHANGES)?, "1");
+    assert_eq!(
+        run_when_serving("select count(*) from pg_file_settings where name = 'work_mem'")?,
+        "0"
+    );
+    Ok(())
 }
 
 #[test]

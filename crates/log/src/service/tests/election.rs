@@ -40,7 +40,7 @@ impl Scenario {
 
     fn promote_node(&mut self, id: u64) {
         let writer = WriterId(self.election.tenure.fence.writer.0 + 1);
-        self.election.observe_fence(Fence { writer, is_open: true });
+        self.election.observe_fence(Fence { writer, is_open: true, last_writer: writer });
         let state = self.get_state(id);
         (state.role, state.writer) = (NodeRole::Primary, Some(writer));
     }
@@ -170,6 +170,45 @@ fn switchover_expires_and_applies_only_to_the_session_that_it_names() {
     scenario.promote_node(2);
     scenario.election.start_switchover(&request).unwrap();
     assert_eq!(scenario.wait_for_nominees(FAILOVER_AFTER), None);
+}
+
+#[test]
+fn switchover_waits_for_the_shutdown_that_the_first_fence_of_its_node_starts() {
+    let request = Switchover { name: "node-3".to_owned(), replaced_writer: WriterId(1) };
+    for shutdown_step_count in [5, 1000] {
+        let mut scenario = Scenario::start();
+        scenario.get_state(1).accepts_shutdown_request = true;
+        scenario.run_step();
+        scenario.election.start_switchover(&request).unwrap();
+        let directive = scenario.election.handle_report(scenario.reports[&3].clone(), LOG_END);
+        let Ok(Directive::TakeOver(dry_run)) = directive else { panic!("{directive:?}") };
+        assert!(!scenario.election.is_shutdown_requested());
+        scenario.election.check_condition(dry_run, LOG_END).unwrap_err();
+        assert!(scenario.election.is_shutdown_requested());
+        scenario.get_state(1).role = NodeRole::Stopping;
+
+        let step_count = (1..).find(|&step_count| {
+            assert!(!scenario.is_fence_accepted(3));
+            if step_count == shutdown_step_count {
+                let fence = Fence { is_open: false, ..scenario.election.tenure.fence };
+                scenario.election.observe_fence(fence);
+            }
+            scenario.election.start_switchover(&request).unwrap();
+            !scenario.run_step().is_empty()
+        });
+        let expected = FAILOVER_AFTER.min(REPORT_INTERVAL * shutdown_step_count);
+        assert_eq!(REPORT_INTERVAL * step_count.unwrap(), expected);
+        // The node has not yet seen that shutdown when it sends this condition.
+        scenario.election.check_condition(dry_run, LOG_END).unwrap_err();
+        for _ in 0..100 {
+            scenario.election.start_switchover(&request).unwrap();
+            assert_eq!(scenario.run_step(), [3]);
+        }
+        assert!(scenario.is_fence_accepted(3));
+
+        scenario.get_state(3).candidacy.as_mut().unwrap().failure = Some("no space".to_owned());
+        assert_eq!(scenario.wait_for_nominees(FAILOVER_AFTER), Some((vec![2], 0)));
+    }
 }
 
 #[test]

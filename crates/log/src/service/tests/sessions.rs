@@ -109,6 +109,44 @@ fn abandoned_request_that_arrives_late_fences_no_later_session() {
 }
 
 #[test]
+fn exclusive_request_fences_no_later_shared_session_and_its_repetition_does_not_starve() {
+    let create_request = |replica: &mut Replica| {
+        let Ok(Response::Fence(fence)) = send_request(replica, Request::GetLastFence) else {
+            panic!("the leader has returned no fence");
+        };
+        let last_writer = Some(fence.last_writer);
+        let fence_condition =
+            Some(FenceCondition { last_writer, ..FenceCondition::new(fence.writer) });
+        let holder = Holder { fence_condition, ..Holder::default() };
+        Request::OpenWriter(WithHolder { request: OpenWriter { is_exclusive: true }, holder })
+    };
+    let open_shared_writer = |replica: &mut Replica| {
+        let (request, holder) = (OpenWriter { is_exclusive: false }, Holder::default());
+        send_request(replica, Request::OpenWriter(WithHolder { request, holder }))
+    };
+    for changes_leader in [false, true] {
+        let mut replica = restart_leader(&start_leader().0, |_| {});
+        let request = create_request(&mut replica);
+        // The request arrives at once, and again ever later.
+        for steps in [10..60, 60..600] {
+            let append = create_append(open_shared_writer(&mut replica));
+            if changes_leader {
+                replica = restart_leader(&replica, |_| {});
+            }
+            let reply = send_request(&mut replica, request.clone());
+            assert!(matches!(reply, Err(ServiceError::Fenced { .. })), "{reply:?}");
+            send_request(&mut replica, Request::Append(append)).unwrap();
+            run_timers(&mut replica, REPORT_INTERVAL * steps.start..REPORT_INTERVAL * steps.end);
+        }
+
+        send_request(&mut replica, request).unwrap_err();
+        let repetition = create_request(&mut replica);
+        assert!(open_shared_writer(&mut replica).unwrap_err().is_retryable());
+        send_request(&mut replica, repetition).unwrap();
+    }
+}
+
+#[test]
 fn renewals_keep_a_stream_but_not_an_elected_primary_that_sends_no_reports() {
     let candidacy = Candidacy { priority: 1, ..Candidacy::default() };
     let state =

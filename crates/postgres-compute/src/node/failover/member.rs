@@ -226,6 +226,17 @@ impl Member {
         }
     }
 
+    /// Returns once a switchover asks the run to shut down.
+    pub async fn wait_for_shutdown_request(&self) {
+        let mut replies = self.reply.subscribe();
+        while !self.find_reply().is_some_and(|reply| {
+            reply.requests_shutdown && Some(reply.fence.writer) == self.get_run().writer
+        }) {
+            replies.changed().await.expect("the member has the sender");
+        }
+        tracing::info!("the primary shuts down for a switchover");
+    }
+
     pub(super) fn find_reply(&self) -> Option<NodeReply> {
         self.reply.borrow().clone()?.ok()
     }
@@ -274,6 +285,7 @@ impl Member {
             storage_uptime: run.storage_uptime,
             writer: run.writer,
             candidacy,
+            accepts_shutdown_request: true,
         };
         NodeReport { id: self.id, state, resignation: *resignation }
     }

@@ -36,7 +36,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Why a run of PostgreSQL has ended without a failure.
 enum RunOutcome {
     Stopped,
-    /// The node has lost its session.
+    /// The node has lost its session, or has given it up for a switchover.
     Replaced,
     /// The node is nominated, but only a start as the primary keeps everything or applies its settings.
     Nominated(FenceCondition),
@@ -85,8 +85,9 @@ pub async fn run_automatic_node(
 impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnReady> {
     async fn supervise(mut self) -> Result<()> {
         let (member, mut nomination, mut delay) = (&self.options.member, None, Duration::ZERO);
+        let mut must_follow = false;
         loop {
-            if nomination.is_none() {
+            if !std::mem::take(&mut must_follow) && nomination.is_none() {
                 tokio::select! {
                     result = self.wait_for_role(std::mem::take(&mut delay)) => nomination = result?,
                     () = self.wait_for_stop() => return Ok(()),
@@ -102,6 +103,12 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
                 result if *self.stop_request.borrow() => return result.map(drop),
                 Ok(RunOutcome::Nominated(condition)) => nomination = Some(condition),
                 Ok(RunOutcome::Replaced) => tracing::warn!("another node has taken over"),
+                // The node can follow the stock server meanwhile.
+                Err(error @ ComputeError::StockServerMayRun(_)) if !has_opened => {
+                    tracing::warn!(%error, "the node starts as a read node");
+                    member.record_failure(&error, self.backoff.take_delay());
+                    must_follow = true;
+                }
                 Err(error) if has_opened || is_fence_refusal(&error) => {
                     tracing::warn!(%error, "the node has stopped, and starts again")
                 }
@@ -156,34 +163,40 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
             (&self.options.member, nomination.map_or(Role::ReadNode, |_| Role::Primary));
         let options = NodeOptions { role, ..self.options.clone() };
         member.update_run(|run| run.fence_condition = nomination);
+        let previous_attempt = self.last_replaced_writer;
         if let Some(condition) = nomination {
             self.last_replaced_writer = Some(condition.replaced_writer);
         }
         let start =
             ComputeNode::start(self.config, self.installation, &options, self.wait_for_stop());
         let node = tokio::select! {
-            node = start => node?,
+            node = start => node,
             () = member.wait_for_replacement() => return Ok(RunOutcome::Replaced),
         };
-        let Some(mut node) = node else { return Ok(RunOutcome::Stopped) };
+        // A start that has got as far as its fence had sufficient settings, and can help again.
+        if node.as_ref().is_err_and(is_fence_refusal) {
+            self.last_replaced_writer = previous_attempt;
+        }
+        let Some(mut node) = node? else { return Ok(RunOutcome::Stopped) };
         (*has_opened, self.backoff) = (true, RETRY_BACKOFF);
         tracing::info!(?role, "the node is ready");
         self.on_ready.take().map_or(Ok(()), |on_ready| on_ready(&node, role))?;
         let (context, capacity_settings) = (node.context.clone(), node.capacity_settings);
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            () = self.wait_for_stop() => {}
+            () = self.wait_for_stop() => RunOutcome::Stopped,
             result = node.wait_for_exit() => return result.map(|()| RunOutcome::Stopped),
             // A shutdown that a signal to PostgreSQL has begun closes the session too.
             () = member.wait_for_replacement() => {
                 let is_stopping = member.get_run().is_stopping;
                 return Ok(if is_stopping { RunOutcome::Stopped } else { RunOutcome::Replaced });
             }
+            () = member.wait_for_shutdown_request() => RunOutcome::Replaced,
             Err(error) = watch_server(&context, capacity_settings) => return Err(error),
             Some(condition) = self.promote_when_nominated(&context) => {
                 return Ok(RunOutcome::Nominated(condition));
             }
-        }
+        };
         node.request_shutdown();
         tokio::select! {
             biased;
@@ -191,7 +204,7 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
             // The shutdown has taken longer than `failover_after`, as with a silent archive.
             () = member.wait_for_replacement() => {}
         }
-        Ok(RunOutcome::Stopped)
+        Ok(outcome)
     }
 
     /// Returns `None` once the node has a session, or the nomination for which it must start anew.

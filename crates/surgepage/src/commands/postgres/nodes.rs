@@ -55,7 +55,7 @@ async fn list_nodes(client: &Client) -> anyhow::Result<Vec<NodeEntry>> {
     }
 }
 
-fn create_row(NodeEntry { state, lag_bytes, is_successor }: NodeEntry) -> Row {
+fn create_row(NodeEntry { state, lag_bytes, is_successor, .. }: NodeEntry) -> Row {
     let lag_bytes = match state.role {
         NodeRole::Primary => Some(0),
         NodeRole::ReadNode | NodeRole::FixedPosition | NodeRole::TakingOver => Some(lag_bytes),

@@ -173,6 +173,7 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         let result = tokio::select! {
             result = node.wait_for_exit() => result,
             () = wait_for_signal() => break node,
+            () = options.member.wait_for_shutdown_request() => break node,
         };
         match result {
             Err(error) if role == Role::ReadNode => {

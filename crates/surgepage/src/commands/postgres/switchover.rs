@@ -1,19 +1,26 @@
 //! `surgepage postgres switchover`.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, bail};
 use serde_json::json;
 use surgepage_client::Client;
 use surgepage_protocol::control::failover::{
-    GetLastFence, ListNodes, NodeRole, NodeState, Switchover,
+    GetLastFence, ListNodes, NodeEntry, NodeRole, NodeState, Switchover,
 };
 
 use super::nodes::POLL_INTERVAL;
 use crate::arguments::{ClientArguments, OutputArguments};
 
+/// The leader's clock and a node's measurement of a hang each understate a silence by less than half
+/// of this.
+const SILENCE_MARGIN: Duration = Duration::from_millis(500);
+
 /// Make a node with --role auto the primary, from any machine
 ///
-/// The node first catches up, and then fences the primary. The command returns once it accepts
-/// writes, or fails after --timeout.
+/// The node first catches up. The primary then shuts down cleanly, and is fenced if that takes longer
+/// than its --failover-after. The command returns once the node accepts writes, or fails after
+/// --timeout.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  surgepage postgres switchover --to db2:5432 --cluster cluster.toml"
@@ -37,7 +44,7 @@ pub async fn run(Arguments { name, client, output }: Arguments) -> anyhow::Resul
     let NodeState { name, address, .. } = result.ok().with_context(|| {
         format!(
             "{} has not become the primary within {timeout:?} (see --timeout), and may still if it \
-             has fenced the previous one: see `postgres nodes`",
+             has replaced the previous one: see `postgres nodes`",
             request.name
         )
     })??;
@@ -45,17 +52,23 @@ pub async fn run(Arguments { name, client, output }: Arguments) -> anyhow::Resul
 }
 
 async fn change_primary(client: &Client, request: &Switchover) -> anyhow::Result<NodeState> {
+    let start_time = Instant::now();
     loop {
         client.call_leader(request).await?;
-        let nodes = client.call_leader(&ListNodes {}).await?.nodes.into_iter();
-        match nodes.map(|node| node.state).find(|state| state.role == NodeRole::Primary) {
-            Some(state) if [&state.name, &state.address].contains(&&request.name) => {
+        let elapsed_time = start_time.elapsed();
+        let mut nodes = client.call_leader(&ListNodes {}).await?.nodes.into_iter();
+        if let Some(NodeEntry { state, report_age, .. }) =
+            nodes.find(|node| node.state.role == NodeRole::Primary)
+        {
+            let is_new_primary = state.writer > Some(request.replaced_writer);
+            let has_answered = report_age + state.hang_duration + SILENCE_MARGIN <= elapsed_time;
+            let is_chosen = [&state.name, &state.address].contains(&&request.name);
+            if is_chosen && (is_new_primary || has_answered) {
                 return Ok(state);
-            }
-            Some(state) if state.writer > Some(request.replaced_writer) => {
+            } else if is_new_primary {
                 bail!("{} has become the primary instead; repeat the command", state.name)
             }
-            _ => tokio::time::sleep(POLL_INTERVAL).await,
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
