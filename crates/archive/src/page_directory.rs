@@ -41,7 +41,8 @@ impl PageDirectory {
     /// Lists the pages in the directory at `path`. If it is an export, every page is verified.
     pub fn open(path: &Path) -> Result<Self, ArchiveError> {
         let directory = Self::list_and_verify(path)?;
-        if directory.extents.is_empty() {
+        // Only an export can show that it is meant to be empty.
+        if directory.extents.is_empty() && !directory.is_verified {
             let error = io::Error::other("the directory holds no pages");
             return Err(ArchiveError::for_file(path)(error));
         }

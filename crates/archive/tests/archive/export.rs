@@ -222,3 +222,15 @@ async fn export_stays_incomplete_if_a_file_cannot_be_synced() -> Result<()> {
     assert_eq!(find_interrupted_export(&directory)?, Some(fixture.get_position(90)));
     Ok(())
 }
+
+#[tokio::test]
+async fn export_without_pages_is_imported_but_an_empty_directory_is_not() -> Result<()> {
+    let fixture = create_with_log().await?;
+    let directory = export_records(&fixture, 0).await?;
+    let target = build_target(&fixture, Position(0));
+    import_pages(&target, Arc::new(PageDirectory::open(&directory)?)).await?;
+    Archive::open(&target).await?;
+    fs::remove_file(directory.join("export.json"))?;
+    assert_error(PageDirectory::open(&directory).map(drop), "holds no pages");
+    Ok(())
+}
