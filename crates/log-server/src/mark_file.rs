@@ -31,6 +31,7 @@ fn format_file_name(config: &ClusterConfig, id: ReplicaId) -> String {
 
 pub(crate) struct MarkFile {
     file: File,
+    path: PathBuf,
     suffix: Vec<u8>,
 }
 
@@ -42,7 +43,7 @@ impl MarkFile {
                 compute_checksum(data_directory.canonicalize()?.as_os_str().as_encoded_bytes());
             let suffix = checksum.to_le_bytes().to_vec();
             let Some(directory) = &config.mark_directory else {
-                let mark_file = Self { file: open_own_file(&path)?, suffix };
+                let mark_file = Self::open_path(&path, suffix)?;
                 if data_directory.join(LOCATION_FILE).try_exists()? {
                     mark_file.record_location(Path::new(DEFAULT_DIRECTORY), data_directory)?;
                 }
@@ -58,12 +59,12 @@ impl MarkFile {
                 ));
             }
             let boot_suffix = [&suffix[..], &fs::read(BOOT_ID_PATH)?].concat();
-            let mark_file = Self { file: open_own_file(&path)?, suffix: boot_suffix };
+            let mark_file = Self::open_path(&path, boot_suffix)?;
             mark_file.record_location(directory, data_directory)?;
             // A start without the option has left the newer mark, which must not become an outdated one.
             let default_path = Path::new(DEFAULT_DIRECTORY).join(format_file_name(config, id));
             if default_path.exists() && path.canonicalize()? != default_path.canonicalize()? {
-                let mark = Self { file: open_own_file(&default_path)?, suffix }.read_mark()?;
+                let mark = Self::open_path(&default_path, suffix)?.read_mark()?;
                 if let Some(mark) = mark.get(..RECORD_BYTES) {
                     mark_file.write_mark(mark)?;
                     fs::remove_file(default_path)?;
@@ -71,8 +72,11 @@ impl MarkFile {
             }
             Ok(mark_file)
         };
-        open_mark()
-            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+        open_mark().map_err(|error| describe_error(&path, error))
+    }
+
+    fn open_path(path: &Path, suffix: Vec<u8>) -> io::Result<Self> {
+        Ok(Self { file: open_own_file(path)?, path: path.to_owned(), suffix })
     }
 
     /// Records that the mark is in `directory`. If the last start had another, this mark is outdated
@@ -103,8 +107,13 @@ impl MarkFile {
     }
 
     pub fn write_mark(&self, mark: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(&[mark, &self.suffix].concat(), 0)
+        let result = self.file.write_all_at(&[mark, &self.suffix].concat(), 0);
+        result.map_err(|error| describe_error(&self.path, error))
     }
+}
+
+fn describe_error(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 /// The directory may be writable by everybody, so the file must be this user's own.
@@ -122,4 +131,18 @@ fn open_own_file(path: &Path) -> io::Result<File> {
         return Err(io::Error::other("the file belongs to another user, or has other links"));
     }
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_write_names_the_mark() {
+        let path = PathBuf::from("/dev/full");
+        let mark_file = MarkFile { file: File::create(&path).unwrap(), path, suffix: Vec::new() };
+        let error = mark_file.write_mark(&[1]).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+        assert!(error.to_string().starts_with("/dev/full: "), "{error}");
+    }
 }
