@@ -70,8 +70,12 @@ impl NodeDirectory {
         account.get_ids().map_or(Ok(()), |(user, group)| restrict_thread(user, group))?;
         let directory = open_directory(path, account).with_path(path)?;
         let names = run_unrestricted(|| list_directory(&directory)).with_path(path)?;
-        if !names.is_empty() && !names.contains(&LOCK_FILE_NAME.into()) {
-            refuse!("{} is neither empty nor the directory of a compute node", path.display());
+        // The root of a new ext4 volume has that entry.
+        if let Some(name) = names.iter().find(|name| *name != "lost+found")
+            && !names.contains(&LOCK_FILE_NAME.into())
+        {
+            let path = path.display();
+            refuse!("{path} is neither empty nor the directory of a compute node: it has {name:?}");
         }
         let file_system = fstatvfs(&directory).map_err(io::Error::from).with_path(path)?;
         if file_system.f_flag.contains(StatVfsMountFlags::NOEXEC) {
@@ -100,7 +104,12 @@ impl NodeDirectory {
             }
             Err(TryLockError::Error(error)) => return Err(error).with_path(&lock_path),
         }
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).with_path(&path)?;
+        if let Err(error) = fs::set_permissions(&path, fs::Permissions::from_mode(0o700)) {
+            refuse!(
+                "cannot make {} private: {error}; if another user owns it, use a subdirectory",
+                path.display()
+            );
+        }
         for entry in path.read_dir().with_path(&path)?.flatten() {
             if entry.file_name().to_string_lossy().starts_with(CHECK_DIRECTORY_PREFIX) {
                 fs::remove_dir_all(entry.path()).with_path(&entry.path())?;

@@ -1,6 +1,5 @@
 //! Feeds a read node's WAL receiver from the log.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use surgepage_format::Position;
@@ -20,12 +19,9 @@ pub const SOCKET_NAME: &str = ".s.PGSQL.1";
 
 const MAX_MESSAGE_BYTES: u64 = 16 << 20;
 
-/// Returns the `primary_conninfo` of a read node.
-pub fn build_connection_string(data_directory: &Path) -> String {
-    let host = data_directory.display().to_string().replace('\\', r"\\").replace('\'', r"\'");
-    // The library hides the environment from libpq.
-    format!("host='{host}' port=1 user=surgepage")
-}
+/// The `primary_conninfo` of a read node. The receiver runs in the data directory, whose path libpq
+/// would split at a comma. The library hides the environment from libpq.
+pub const CONNECTION_STRING: &str = "host=/proc/self/cwd port=1 user=surgepage";
 
 /// Serves one WAL receiver at a time. `pg_wal` already has the WAL up to `local_end`, where
 /// `has_minimal_level` tells whether `wal_level` is `minimal`.

@@ -299,11 +299,11 @@ fn list_settings(directory: &NodeDirectory, options: &NodeOptions) -> Result<Vec
             settings.push(format!("{}={value}", setting.name));
         }
     }
-    let mut wal_source = String::new();
+    let mut wal_source = "";
     if options.role != Role::Primary {
         settings.push("allow_in_place_tablespaces=on".to_owned());
         if options.role == Role::ReadNode {
-            wal_source = super::follower::build_connection_string(&directory.data_directory);
+            wal_source = super::follower::CONNECTION_STRING;
         } else {
             settings.push("wal_retrieve_retry_interval=1d".to_owned());
         }
@@ -314,7 +314,7 @@ fn list_settings(directory: &NodeDirectory, options: &NodeOptions) -> Result<Vec
         ("config_file", CONFIG_FILE_NAME),
         ("listen_addresses", &options.listen_addresses),
         ("port", &port),
-        ("primary_conninfo", &wal_source),
+        ("primary_conninfo", wal_source),
     ];
     for (name, value) in &options.settings {
         let name = name.to_ascii_lowercase().replace('-', "_");

@@ -1,6 +1,8 @@
 //! A primary's restarts, local disk use and refusals.
 
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
+use std::process::Stdio;
 
 use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
@@ -12,7 +14,8 @@ use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
 use surgepage_protocol::control::holders::ListWriters;
 
 use crate::harness::{
-    Session, TestDatabase, assert_error_contains, run_amcheck, wait_until, wait_until_true,
+    ChildGuard, Session, TestDatabase, assert_error_contains, run_amcheck, wait_until,
+    wait_until_true,
 };
 
 const OPTIONS: [&str; 2] = ["--set=shared_buffers=1MB", "--set=max_prepared_transactions=4"];
@@ -245,5 +248,21 @@ fn shared_writers_stay_refused_after_the_primary_has_died() -> Result<()> {
     })?;
     let error = database.runtime.block_on(client.open_writer()).err();
     assert!(matches!(error, Some(ClientError::Service(ServiceError::Fenced { .. }))), "{error:?}");
+    Ok(())
+}
+
+#[test]
+fn read_node_starts_in_the_root_of_a_new_volume_whose_path_has_a_comma() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let volume = tempfile::TempDir::with_prefix("east,1")?;
+    std::fs::create_dir(volume.path().join("lost+found"))?;
+    let mut command = database.create_command("start");
+    command.args(["--read-node", "--listen=", "--dir"]).arg(volume.path());
+    let mut node = ChildGuard::spawn(command.stdout(Stdio::piped()))?;
+    let mut line = String::new();
+    BufReader::new(node.0.stdout.as_mut().unwrap()).read_line(&mut line)?;
+    assert!(line.contains("is ready"), "the node has printed {line:?}");
+    kill(Pid::from_raw(node.0.id().cast_signed()), Signal::SIGTERM)?;
+    assert!(node.0.wait()?.success());
     Ok(())
 }
