@@ -1,6 +1,7 @@
 //! Progress on standard error: one line that is redrawn on a terminal, or a line every few seconds.
 
 use std::cell::Cell;
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -22,7 +23,7 @@ impl Progress {
     /// Prints a line that stays.
     pub fn print_line(&self, text: impl std::fmt::Display) {
         self.printed_at.set(Instant::now());
-        self.line.suspend(|| eprintln!("{text}"));
+        let _ = self.line.suspend(|| writeln!(std::io::stderr(), "{text}"));
     }
 
     /// Runs `step`, and meanwhile shows the result of `describe`.

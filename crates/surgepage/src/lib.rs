@@ -2,6 +2,13 @@
 //!
 //! An engine with its own record format calls [`register_record_format`] and [`run_command_line`].
 
+/// Replaces the standard macro, which panics if standard error is closed or its disk is full.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($argument)*)));
+    }};
+}
+
 mod arguments;
 mod commands;
 mod descriptor_table;
@@ -9,6 +16,7 @@ mod exit_status;
 mod log_output;
 mod logging;
 mod new_cluster;
+mod orphans;
 mod position_arguments;
 mod record_format;
 mod table;
@@ -40,7 +48,8 @@ pub fn run_command_line(arguments: impl IntoIterator<Item = OsString>) -> ExitCo
     raise_open_file_limit();
     descriptor_table::reserve_descriptors();
     let result = log_output::spawn_output_thread().map_err(anyhow::Error::from);
-    let result = result.and_then(|()| command_line.command.run());
+    let result =
+        result.and_then(|()| orphans::run_and_reap_orphans(|| command_line.command.run())?);
     log_output::flush_lines();
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::Deserialize;
+use surgepage_client::ClientError;
 use surgepage_config::read_text;
 use surgepage_format::native::{Operation, encode_record};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::message::{MAX_BATCH_BYTES, check_batch_size};
 
 use crate::arguments::{ClientArguments, OutputArguments};
@@ -99,10 +101,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     })?;
     // The outcome stands whether or not the session closes.
     let _ = writer.close().await;
-    arguments.output.print(&result?, |appended| {
-        let byte_count = appended.end.bytes_since(appended.start);
-        format!("saved {byte_count} bytes at position {}", appended.end)
-    })
+    let appended = result.map_err(|error| match error {
+        ClientError::Service(ServiceError::Invalid { .. }) => UsageError(error.to_string()).into(),
+        error => anyhow::Error::from(error),
+    })?;
+    let byte_count = appended.end.bytes_since(appended.start);
+    let text = format!("saved {byte_count} bytes at position {}", appended.end);
+    // After a failure status, a script would append the batch again.
+    if let Err(error) = arguments.output.print(&appended, |_| text.clone()) {
+        eprintln!("{text}, but cannot print the result: {error}");
+    }
+    Ok(())
 }
 
 impl Arguments {

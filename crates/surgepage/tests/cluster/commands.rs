@@ -3,12 +3,16 @@
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
+use std::process::{Command, Stdio};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use surgepage_client::{ClusterConfig, PAGE_SIZE};
 use surgepage_local_cluster::{LocalCluster, PortReservation};
 
 use crate::harness::{
     BINARY, TIMEOUT, TestCluster, create_directory, remove_metrics_addresses, run_command,
+    wait_until,
 };
 
 /// Kills the detached nodes of a directory, also when the test fails.
@@ -238,4 +242,49 @@ fn units_may_create_the_set_group_id_directories_of_an_archive() {
             assert!(!unit.lines().any(|line| line.starts_with(key)), "{name} sets {key}");
         }
     }
+}
+
+#[tokio::test]
+async fn exit_status_tells_whether_an_append_is_saved_whatever_the_output_is() {
+    let cluster = TestCluster::start().await;
+    let batch_path = cluster.directory.path().join("batch");
+    fs::write(&batch_path, "no records").unwrap();
+    for (arguments, expected_status, is_saved) in [
+        (["--page=1:0", "--text=hello"], 0, true),
+        (["--page=1:0", "--key=1"], 2, false),
+        (["--batch", batch_path.to_str().unwrap()], 2, false),
+    ] {
+        let start = cluster.connect().get_saved_position().await.unwrap();
+        let open_full_file = || fs::File::create("/dev/full").unwrap();
+        let mut command = Command::new(BINARY);
+        command.arg("append").args(arguments).arg("--cluster").arg(cluster.get_config_path());
+        let status = command.stdout(open_full_file()).stderr(open_full_file()).status().unwrap();
+        assert_eq!(status.code(), Some(expected_status), "{arguments:?}");
+        assert_eq!(cluster.connect().get_saved_position().await.unwrap() > start, is_saved);
+    }
+}
+
+#[tokio::test]
+async fn first_process_of_a_container_reaps_its_orphans() {
+    let cluster = TestCluster::create(Default::default(), |_| {});
+    // The command waits for its input.
+    let script = r#"sleep 600 & exec "$0" append --batch - --cluster "$1""#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--pid", "--kill-child", "sh", "-c", script, BINARY]);
+    let mut container =
+        command.arg(cluster.get_config_path()).stdin(Stdio::piped()).spawn().unwrap();
+    let find_child = |id: u32| {
+        let children = fs::read_to_string(format!("/proc/{id}/task/{id}/children")).unwrap();
+        children.split_whitespace().next().map(|child| child.parse::<u32>().unwrap())
+    };
+    let first_id = wait_until("the first process runs", async || find_child(container.id())).await;
+    let orphan_id = wait_until("the shell has become the command", async || {
+        let program = fs::read_link(format!("/proc/{first_id}/exe")).unwrap();
+        find_child(first_id).filter(|_| program.ends_with("surgepage"))
+    })
+    .await;
+    kill(Pid::from_raw(orphan_id.cast_signed()), Signal::SIGKILL).unwrap();
+    wait_until("the orphan is reaped", async || find_child(first_id).is_none().then_some(())).await;
+    // The empty input is refused.
+    assert_eq!(container.wait().unwrap().code(), Some(2));
 }

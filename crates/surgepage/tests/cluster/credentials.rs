@@ -7,6 +7,7 @@ use std::time::Duration;
 use surgepage_certificates::CertificateAuthority;
 use surgepage_client::ClusterConfig;
 use surgepage_config::TlsConfig;
+use surgepage_local_cluster::PortReservation;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::discovery::GetLogView;
 use surgepage_protocol::control::progress::ReportProgress;
@@ -185,4 +186,14 @@ fn no_command_signs_with_an_authority_that_the_nodes_do_not_trust() {
         cluster.run_command(&arguments).expect_error(2, "does not trust the authority");
         assert!(read_files() == expected_files, "{command} has changed a file");
     }
+}
+
+#[tokio::test]
+async fn replace_replica_names_the_missing_right_instead_of_a_forced_recovery() {
+    let cluster = start_tls_cluster().await;
+    let port = PortReservation::acquire().unwrap();
+    let address = port.get_address();
+    let arguments =
+        ["log", "replace-replica", "--id=2", "--credential=writer", "--address", &address];
+    cluster.run_command(&arguments).expect_error(1, "permission denied");
 }

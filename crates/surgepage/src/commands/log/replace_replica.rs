@@ -4,6 +4,8 @@ use anyhow::Context;
 use futures_util::future::join_all;
 use serde_json::json;
 use surgepage_client::Client;
+use surgepage_client::ClientError;
+use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::discovery::{
     GetReplicaLocation, MAX_POLL_INTERVAL, MoveReplica, MovedReplica, ReplicaLocation,
 };
@@ -79,9 +81,18 @@ async fn commit_move(
     let probing_client = client.with_timeout(PROBE_TIMEOUT);
     let peers = config.log_replicas.iter().filter(|peer| is_only_replica || peer.id != replica);
     let calls = peers.map(|peer| probing_client.call_replica(peer.id, &GetReplicaLocation {}));
-    let tables = join_all(calls).await.into_iter().flatten().flat_map(|location| location.replicas);
+    let mut tables = Vec::new();
+    for reply in join_all(calls).await {
+        match reply {
+            Ok(location) => tables.extend(location.replicas),
+            Err(error @ ClientError::Service(ServiceError::PermissionDenied { .. })) => {
+                return Err(error.into());
+            }
+            Err(_) => {}
+        }
+    }
     let entries = Vec::from_iter(
-        tables.chain(client.list_moved_replicas()).filter(|entry| entry.id == replica),
+        tables.into_iter().chain(client.list_moved_replicas()).filter(|entry| entry.id == replica),
     );
     let newest_entry = entries.iter().max_by_key(|entry| entry.version);
     let newest_entry = newest_entry.with_context(|| format!("no log replica answers; {advice}"))?;
