@@ -28,6 +28,9 @@ pub(crate) struct ReadQueue {
     base_time: Instant,
     /// When refusals begin, in microseconds after `base_time`, or 0 if the queue has not been full.
     refusal_micros: AtomicU64,
+    /// The requests that wait for no single worker. Each kind has a share, as a worker does.
+    pub(super) saved_position_length: WorkerQueueLength,
+    pub(super) file_size_length: WorkerQueueLength,
 }
 
 /// Counts one request until it is dropped.
@@ -38,7 +41,13 @@ pub(super) struct QueueEntry<'a> {
 
 impl ReadQueue {
     pub fn new() -> Self {
-        Self { length: 0.into(), base_time: Instant::now(), refusal_micros: 0.into() }
+        Self {
+            length: 0.into(),
+            base_time: Instant::now(),
+            refusal_micros: 0.into(),
+            saved_position_length: Arc::default(),
+            file_size_length: Arc::default(),
+        }
     }
 
     /// Admits a request that starts at `now`. `find_worker` returns the queue length of the

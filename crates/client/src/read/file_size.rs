@@ -28,6 +28,7 @@ impl Client {
         file: FileId,
         position: Position,
     ) -> Result<u64, ClientError> {
+        let _queue_entry = self.enter_queue(&self.shared.read_queue.file_size_length)?;
         let read = Read::new(self, position, 1, ReadOptions::default());
         read.run_in_one_epoch(|| read.fetch_file_size(file)).await
     }

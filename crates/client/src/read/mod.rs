@@ -142,8 +142,10 @@ impl Client {
         let (log_service, start_time) = (&self.shared.log_service, Instant::now());
         let mut expired_position = None;
         loop {
+            let queue_entry = self.enter_queue(&self.shared.read_queue.saved_position_length)?;
             let saved =
                 self.with_remaining_timeout(start_time).call_leader(&GetSavedPosition {}).await;
+            drop(queue_entry);
             let saved = saved.map_err(|error| error.with_timeout(self.timeout))?;
             log_service.observe_epoch(saved.epoch)?;
             let output =
@@ -160,6 +162,15 @@ impl Client {
                 return Ok(output);
             }
         }
+    }
+
+    /// Counts a request that waits for no single worker in `own_length`, or refuses it.
+    fn enter_queue(&self, own_length: &WorkerQueueLength) -> Result<QueueEntry<'_>, ServiceError> {
+        const KIND_COUNT: usize = 2;
+        let SharedState { counters, read_queue, .. } = &*self.shared;
+        let result =
+            read_queue.admit_request(Instant::now(), || Some((own_length.clone(), KIND_COUNT)));
+        result.inspect_err(|_| _ = counters.failed_reads.fetch_add(1, Relaxed))
     }
 
     pub(crate) fn get_read_timeout(&self, options: ReadOptions) -> Duration {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all};
 use surgepage_client::{
-    AdmittedBy, Appended, Client, ClientError, PageId, Position, ServiceError, Transaction,
+    AdmittedBy, Appended, Client, ClientError, FileId, PageId, Position, ServiceError, Transaction,
     TransactionRun,
 };
 use surgepage_protocol::control::ControlRequest;
@@ -247,5 +247,28 @@ async fn read_waits_for_no_suspended_read() {
         }
         let read = client.get_page(page_id, Position(100));
         assert_eq!(cluster.run_with(read, |request| request.send_body(0, &[])).await, Ok(None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kind_of_read_counts_against_the_limit_on_reads_in_progress() {
+    for kind in 0..3 {
+        let cluster = MockCluster::start().await;
+        let (client, page_id) = (&cluster.client, PageId::new(1, 0));
+        let create_read = || match kind {
+            0 => client.get_page(page_id, Position(0)).map(|result| result.err()).boxed_local(),
+            1 => client
+                .get_file_size(FileId(1), Position(0))
+                .map(|result| result.err())
+                .boxed_local(),
+            _ => (client.read_at_saved_position(|position| client.get_page(page_id, position)))
+                .map(|result| result.err())
+                .boxed_local(),
+        };
+        let mut reads = Vec::from_iter((0..16_400).map(|_| create_read()));
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        advance(Duration::from_secs(2)).await;
+        let error = create_read().now_or_never().flatten().expect("the read is refused at once");
+        assert!(error.is_retryable() && error.to_string().contains("reads in progress"), "{error}");
     }
 }
