@@ -46,7 +46,7 @@ pub enum ArchiveError {
     /// A branch, a restore or a pin is not deleted or taken over, because something needs it.
     #[error("{0}")]
     InUse(String),
-    /// The store has not kept an object that a restore or a detachment has written.
+    /// The store has not kept an object that an import, a restore or a detachment has written.
     #[error(
         "the copy's archive object {object} is missing or damaged, so the source is still needed; \
          run the same command again"

@@ -146,8 +146,8 @@ pub(crate) async fn write_initial_snapshots(
         async move {
             let create_writer = || {
                 let mut writer = SnapshotWriter::new(archive.clone(), position);
-                // The published snapshot replaces the source archive for its shards.
-                writer.reads_back = matches!(*source, ShardSource::Archive(_));
+                // The snapshot becomes the only copy of its pages.
+                writer.reads_back = true;
                 writer
             };
             let mut writer = create_writer();

@@ -168,8 +168,13 @@ impl Archive {
             self.has_started(),
             self.list_branch_pins()
         )?;
-        // The last marker is written before the first is deleted.
-        Ok(is_linked || has_started || !pins.is_empty() || self.is_import_complete().await?)
+        if is_linked || has_started || !pins.is_empty() {
+            return Ok(true);
+        }
+        // `import-complete` precedes the deletion of the link. A detached branch that has lost it
+        // still has its snapshots.
+        Ok(self.is_import_complete().await?
+            || self.is_branch() && !self.list_snapshots(Position::MAX).await?.is_empty())
     }
 
     /// Creates the unlinked archive of `target`, with the pages that this archive has at the

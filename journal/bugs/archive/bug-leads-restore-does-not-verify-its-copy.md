@@ -11,3 +11,5 @@ Found by a model testing branches and restores on real processes.
 **Test.** `branch_faults::copy_that_the_store_damages_replaces_no_source`.
 
 **Cost.** A restore downloads its copy once. The time was not measured.
+
+An import reads its objects back in the same way, since its files may be deleted next.

@@ -1,19 +1,21 @@
 //! Branches and restores that meet lost, late and damaged objects, and mistakes of the operator.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use surgepage_archive::{Archive, link_restore};
+use surgepage_archive::{Archive, PageDirectory, import_pages, link_restore};
 use surgepage_config::{ArchiveConfig, ClusterConfig};
-use surgepage_format::Position;
+use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::lineage::Lineage;
+use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use crate::branches::{assert_cluster_matches, create_parent, link_target};
-use crate::fixture::{Fixture, assert_error, build_config};
+use crate::fixture::{Fixture, RECORD_COUNT, assert_error, build_config};
 use crate::mock_store::MockStore;
-use crate::page_reader::build_run;
+use crate::page_reader::{build_run, create_reader};
 use crate::pages::expire_log;
 
 /// Returns `config` with the archive `name` in the directory of `fixture`.
@@ -235,5 +237,37 @@ async fn pin_of_a_branch_without_credentials_is_deleted_if_that_is_stated_to_be_
     assert_error(parent.archive.delete_listed_branch(pin, false).await, "credentials.toml");
     parent.archive.delete_listed_branch(pin, true).await?;
     assert!(parent.archive.list_branches().await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn creation_deletes_nothing_of_a_detached_branch_that_has_lost_its_marker() -> Result<()> {
+    let parent = create_parent().await?;
+    let branch = parent.create_branch(650, 8, 1).await?;
+    branch.archive.detach_branch(branch.build_options()).await?;
+    expire_log(&parent.archive, Position::MAX).await?;
+    fs::remove_file(branch.directory.path().join("archive/import-complete"))?;
+    let expected_files = branch.list_files("");
+    for start_position in [branch.config.start_position, parent.get_position(RECORD_COUNT)] {
+        let config = ClusterConfig { start_position, ..branch.config.clone() };
+        assert!(parent.archive.create_branch(&config).await.is_err());
+        assert_eq!(branch.list_files(""), expected_files);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn import_that_the_store_damages_is_incomplete_until_it_is_repeated() -> Result<()> {
+    let (store, directory) = (MockStore::start().await?, tempfile::tempdir()?);
+    fs::write(directory.path().join("1"), [7; PAGE_SIZE])?;
+    let config = build_config(store.build_config("import"), Position(0));
+    let pages = Arc::new(PageDirectory::open(directory.path())?);
+    store.lock_state().damaged_prefix = Some("import/packs/".to_owned());
+    assert_error(import_pages(&config, pages.clone()).await, "the source is still needed");
+    assert!(Archive::open(&config).await.is_err());
+    import_pages(&config, pages).await?;
+    let reader = create_reader(&Archive::open(&config).await?);
+    let page = reader.read_page(PageId::new(1, 0), Position(0), &[]).await?;
+    assert!(page == PageContent::Image([7; PAGE_SIZE].into()));
     Ok(())
 }

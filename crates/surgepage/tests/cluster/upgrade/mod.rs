@@ -1,5 +1,6 @@
 //! Upgrades from the binaries of the releases, which `.ci/build-release` builds and caches.
 
+mod branches;
 mod lost_snapshots;
 mod native;
 mod postgres;
