@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use surgepage_archive::{Archive, ArchiveError, PageReader};
+use surgepage_archive::{Archive, ArchiveError, PageReader, SegmentBuilder};
 use surgepage_format::native::Operation;
 use surgepage_format::{FileId, PageId, Position, mix_bits};
 use surgepage_protocol::page_interval::PageContent;
@@ -57,7 +57,17 @@ async fn check_random_history(seed: u64) -> Result<()> {
                 parent.upload_log(log_count..log_count + 100, 50).await?;
                 log_count = (log_count + 100).min(RECORD_COUNT - 100);
             }
-            1 => parent.write_snapshot(0..SHARD_COUNT, log_count - 40..log_count).await?,
+            1 => {
+                let older_paths = parent.list_files("manifests");
+                parent.write_snapshot(0..SHARD_COUNT, log_count - 150..log_count - 110).await?;
+                drop(expire_log(&parent.archive, Position::MAX).await);
+                // The readers first see this manifest while it is damaged.
+                let mut paths = parent.list_files("manifests").into_iter();
+                if let Some(path) = paths.find(|path| !older_paths.contains(path)) {
+                    absent_objects.push((path.clone(), fs::read(&path)?));
+                    fs::write(path, [])?;
+                }
+            }
             2 => drop(build_run(&parent, start..(start + 200).min(log_count)).await),
             3 => drop(expire_log(&parent.archive, parent.get_position(start + 50)).await),
             4 | 5 => {
@@ -159,13 +169,25 @@ async fn position_before_a_detached_branch_expires_with_its_parent() -> Result<(
 async fn time_is_resolved_among_directories_without_segments() -> Result<()> {
     let fixture = Fixture::create().await?;
     fixture.upload_log(0..RECORD_COUNT, 100).await?;
-    let log_directory = fixture.directory.path().join("archive/log");
-    fs::remove_dir_all(log_directory.join("000000000"))?;
-    for index in [0, 2, 3] {
-        fs::create_dir(log_directory.join(format!("{index:09x}")))?;
-        let time = SystemTime::now() + Duration::from_hours(1);
-        let position = fixture.archive.find_position_at(time).await?;
-        assert_eq!(position, Some(fixture.get_position(RECORD_COUNT)));
+    let mut segment = SegmentBuilder::new(Position(5 << 30));
+    segment.push_batch(&[1]);
+    let (end, time) = (segment.get_end(), SystemTime::now() + Duration::from_hours(1));
+    fixture.archive.replace_segment(segment).await?;
+    for index in 2..5 {
+        fs::create_dir(fixture.directory.path().join(format!("archive/log/{index:09x}")))?;
+        assert_eq!(fixture.archive.find_position_at(time).await?, Some(end));
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn manifest_is_used_once_it_is_put_back() -> Result<()> {
+    let fixture = create_parent().await?;
+    expire_log(&fixture.archive, Position::MAX).await?;
+    let (reader, path) = (create_reader(&fixture.archive), &fixture.list_files("manifests")[0]);
+    let contents = fs::read(path)?;
+    fs::write(path, "damaged")?;
+    assert!(!check_reads(&fixture, &reader, RECORD_COUNT).await.contains(&true));
+    fs::write(path, contents)?;
+    assert_positions_match(&fixture, &reader, [RECORD_COUNT]).await
 }
