@@ -147,10 +147,18 @@ impl MemoryGovernor {
         max_bytes
     }
 
-    /// Measures whether the process can grow by `byte_count`.
+    /// Measures whether the process can grow by `byte_count`. If only the excess of mapped files is
+    /// in the way, it releases that.
     pub fn has_room_for(&self, byte_count: u64) -> bool {
-        let resident_bytes = self.read_resident_bytes().unwrap_or(0);
-        resident_bytes + byte_count + MIN_FREE_BYTES * self.worker_count <= self.limit_bytes
+        let (anonymous_bytes, file_bytes) = self.read_memory_sizes().unwrap_or_default();
+        let needed_bytes = anonymous_bytes + byte_count + MIN_FREE_BYTES * self.worker_count;
+        let has_room = needed_bytes + PROGRAM_BYTES <= self.limit_bytes;
+        if has_room && needed_bytes + file_bytes > self.limit_bytes {
+            release_program_pages();
+            let (_, file_bytes) = self.read_memory_sizes().unwrap_or_default();
+            return needed_bytes + file_bytes <= self.limit_bytes;
+        }
+        has_room
     }
 
     /// Measures how far each worker's unevictable memory can grow before indexing stops.

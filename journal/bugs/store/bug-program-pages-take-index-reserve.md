@@ -21,3 +21,4 @@
 
 A larger binary mapped 30 MB of itself, which lowered the reported headroom, so `large_batch_of_new_pages_that_fits_is_admitted_and_indexed` waited for good.
 Those pages are released only once the process is full, which a refused batch never causes. The headroom now counts only the program's fixed share.
+That alone let the batch stop indexing until the next release, so a worker now releases them as soon as they are in its way.
