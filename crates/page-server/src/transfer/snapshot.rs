@@ -33,6 +33,9 @@ const PACING_INTERVAL: Duration = Duration::from_millis(10);
 const IDENTITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const CLUSTER_IDENTITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A short retention has this many checks, which also find the log that has expired.
+const MIN_CHECKS_PER_RETENTION: u32 = 4;
+
 /// The rate of a snapshot while the log is idle.
 const MIN_BYTES_PER_SECOND: f64 = 4e6;
 
@@ -57,6 +60,7 @@ struct Snapshotter {
     server: Arc<Server>,
     worker: WorkerHandle,
     min_distance_bytes: u64,
+    check_interval: Duration,
     /// Whether the store had pages when the process started. A shard without any snapshot is then
     /// due at once.
     has_old_pages: bool,
@@ -67,6 +71,8 @@ struct Snapshotter {
     /// See [`Archive::get_first_archived`]. Every shard, even an empty one, needs a snapshot that
     /// starts there or later.
     first_archived: Option<Position>,
+    /// See [`Archive::find_retention_start`].
+    retention_start: Position,
     /// The start of each shard's newest known snapshot.
     replay_starts: BTreeMap<ShardId, Position>,
     /// The shards that are known to depend on no unverified snapshot.
@@ -76,16 +82,19 @@ struct Snapshotter {
 pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandle) {
     let Some(config) = &server.config.archive else { return };
     let min_distance_bytes = config.min_snapshot_distance.as_u64().max(1);
+    let check_interval = IDENTITY_CHECK_INTERVAL.min(config.retention / MIN_CHECKS_PER_RETENTION);
     let has_old_pages = worker.get_status().await.stored_page_count > 0;
     let mut snapshotter = Snapshotter {
         server,
         worker,
         min_distance_bytes,
+        check_interval,
         has_old_pages,
         archive_id: None,
         adoption_time: Instant::now(),
         next_identity_check_time: Instant::now(),
         first_archived: None,
+        retention_start: Position(0),
         replay_starts: BTreeMap::new(),
         verified_shards: BTreeSet::new(),
     };
@@ -139,18 +148,21 @@ impl Snapshotter {
         }
         if let Ok(Ok(archive)) = timeout(RETRY_DELAY, Archive::open(&self.server.config)).await {
             self.adopt_archive(&archive);
+            if let Ok(Ok(start)) = timeout(RETRY_DELAY, archive.find_retention_start()).await {
+                self.retention_start = start;
+            }
         }
         let worker_count: u32 =
             map.servers.iter().map(|server| u32::from(server.worker_count)).sum();
         self.next_identity_check_time = Instant::now()
-            + IDENTITY_CHECK_INTERVAL.max(CLUSTER_IDENTITY_CHECK_INTERVAL * worker_count);
+            + self.check_interval.max(CLUSTER_IDENTITY_CHECK_INTERVAL * worker_count);
     }
 
     fn adopt_archive(&mut self, archive: &Archive) {
         let id = archive.get_id().as_u128();
         if self.archive_id.replace(id) != Some(id) {
             self.first_archived = archive.get_first_archived();
-            self.adoption_time = Instant::now();
+            (self.adoption_time, self.retention_start) = (Instant::now(), Position(0));
             self.replay_starts.clear();
         }
     }
@@ -235,7 +247,16 @@ impl Snapshotter {
         }
         let shard_bytes = status.stored_page_count * PAGE_SIZE as u64
             / u64::from(status.ready_shard_count.max(1));
-        let interval_bytes = self.min_distance_bytes.max(shard_bytes * map.shards.len() as u64);
+        let database_bytes = shard_bytes * map.shards.len() as u64;
+        // Only a newer snapshot lets expired log go, so a slow log gets one in each retention.
+        let retained_bytes = status.received.bytes_since(self.retention_start).max(1);
+        let has_expired_log = self.retention_start > self.server.config.start_position;
+        let min_distance_bytes = if has_expired_log {
+            self.min_distance_bytes.min(retained_bytes)
+        } else {
+            self.min_distance_bytes
+        };
+        let interval_bytes = min_distance_bytes.max(database_bytes);
         let first_interval_bytes = compute_first_interval(map, self.worker.id, interval_bytes);
         let mut due_shards = Vec::new();
         for (shard, copies) in (0..).map(ShardId).zip(&map.shards) {

@@ -27,6 +27,21 @@ fn omit_is_imported(config: &mut surgepage_client::ClusterConfig) {
 }
 
 #[tokio::test]
+async fn expired_log_makes_a_snapshot_due_below_min_snapshot_distance() {
+    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |config| {
+        let archive = config.archive.as_mut().unwrap();
+        (archive.retention, archive.min_snapshot_distance) = (SHORT_HISTORY, ByteSize::gb(1));
+    })
+    .await;
+    let archive = Archive::open(scenario.cluster.get_config()).await.unwrap();
+    wait_until("the first log is deleted", async || {
+        scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[1; 4096]).repeat(4)).await;
+        archive.find_restorable_range().await.ok()?.oldest.filter(|oldest| *oldest > Position(0))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn new_archive_after_a_trim_needs_a_copy_of_every_shard() {
     let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |_| {}).await;
     scenario.append_until_log_is_trimmed().await;
