@@ -34,3 +34,15 @@ CPython runs signal handlers after a call, but not after an attribute's load, so
 | **Call through a `C-unwind` declaration, with a guard that blocks the thread** | PyO3 does the same for its own acquisitions of the GIL. One function covers every call. |
 
 Named tuples and exceptions are created without bytecode, and with the collector suspended, because Python 3.11 runs finalizers inside allocations.
+
+## Cost
+
+Median microseconds of 1,500 blocking Python calls in sequence, with debug wheels against `dev up` in memory, on four CPUs of a heavily loaded machine. The wheels alternated.
+
+| Call | 0.3.0 | With the session on a thread |
+|---|---|---|
+| Transaction on 1 page | 883, 888, 1,045 | 1,202, 1,144, 1,128 |
+| Append | 583, 564, 581 | 580, 534, 500 |
+| Read without a position | 691, 660, 693 | 673, 643, 721 |
+
+A lone transaction pays for two more wake-ups, 8 to 36% here. The release figures of [c-and-asyncio.md](c-and-asyncio.md#measurements) predate that.
