@@ -1,6 +1,6 @@
 //! The marker of a PostgreSQL database that was copied without WAL, and whose pages are absent.
 //!
-//! It is here because clients must check it, and do not link the record formats.
+//! It is here because clients and page servers check it, and clients do not link the record formats.
 
 use crate::{FileId, PageId};
 

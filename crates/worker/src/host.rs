@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use surgepage_format::{PageId, Position};
 use surgepage_protocol::disk_counters::DiskCounters;
 use surgepage_store::{IoRequest, StoreFile};
 
@@ -52,6 +53,11 @@ pub trait ReplySink {
     fn send_frames(&self, frames: &[u8]);
     /// Queues the frames that `encode` appends. It is called at most once.
     fn queue_frames(&self, encode: &mut dyn FnMut(&mut BytesMut));
+    /// Sends `reply` once its marker is known not to exist, and otherwise an error. Only a record
+    /// format with such markers needs it.
+    fn send_unless_marked(&self, reply: UncheckedReply) {
+        self.queue_frames(&mut |output| output.extend_from_slice(&reply.frame));
+    }
     /// Returns the bytes that the socket has not accepted yet.
     fn get_queued_bytes(&self) -> usize;
     /// Returns how many bytes of replies may be started or unsent, as far as the connection is
@@ -63,6 +69,20 @@ pub trait ReplySink {
     fn request_drain_notification(&self);
     /// Called once, when the client has been served more pages than its socket holds unread.
     fn mark_as_established(&self) {}
+}
+
+/// A reply that is wrong if the page `marker`, which any worker may have, exists at `position`.
+pub struct UncheckedReply {
+    /// The result of [`surgepage_format::FileId::find_absence_marker`].
+    pub marker: PageId,
+    /// The position of the read.
+    pub position: Position,
+    /// The request that `frame` answers.
+    pub request_id: u64,
+    /// Its item.
+    pub item_index: u16,
+    /// The encoded reply.
+    pub frame: BytesMut,
 }
 
 /// The size of a store's file system.

@@ -33,7 +33,7 @@ mod worker;
 pub use assignment::AssignedShards;
 pub use commits::CommitTicket;
 pub use follower::{INDEX_STEP_BYTES, LogEvent, SourceClass, SubscriptionMessage};
-pub use host::{DiskSpace, Host, ReplySink};
+pub use host::{DiskSpace, Host, ReplySink, UncheckedReply};
 pub use log_state::recover_lineage;
 pub use output::{
     Call, CallError, CallId, CallReply, IntervalId, LogCommand, Output, PageHistories,

@@ -81,10 +81,11 @@ async fn deliver_replies(channel: Weak<Channel>, target: Target) -> Result<(), C
     let Connection { mut reader, sender, .. } = Box::pin(target.connect()).await?;
     if let Some(channel) = channel.upgrade() {
         let mut state = channel.lock_state();
-        sender.send(|output| output.unsplit(std::mem::take(&mut state.unsent_frames)));
         if matches!(target.endpoint, Endpoint::Worker(_)) {
-            sender.send(|output| WatchLoad {}.encode(output, WATCH_LOAD_REQUEST_ID));
+            let request = WatchLoad { checks_absence_markers: true };
+            sender.send(|output| request.encode(output, WATCH_LOAD_REQUEST_ID));
         }
+        sender.send(|output| output.unsplit(std::mem::take(&mut state.unsent_frames)));
         state.sender = Some(sender);
     }
     loop {

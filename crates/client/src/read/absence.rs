@@ -1,7 +1,7 @@
 //! Keeps pages that never reached the log from passing for unwritten ones.
 //!
 //! A record format may name a marker page that exists while a file has such pages. The marker is
-//! in another shard, so only a client can read it.
+//! in another shard, so a worker would need a request of its own.
 
 use std::collections::BTreeSet;
 

@@ -13,14 +13,14 @@ use std::time::Duration;
 use bytes::BufMut;
 use futures_util::future::join_all;
 use surgepage_client::Client;
-use surgepage_format::PageId;
+use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::control::page_server::GetFileSize;
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, WHOLE_REQUEST, encode_error, encode_frame};
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
-use surgepage_protocol::{ServiceError, WorkerId};
+use surgepage_protocol::{Epoch, ServiceError, WorkerId};
 use surgepage_transport::{FrameSender, IncomingConnection, TransportError};
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::task::spawn_local;
@@ -171,7 +171,10 @@ impl Service {
         let view =
             self.open_view(position, epoch, wait_timeout, &ShardSet(shards.collect())).await?;
         let send_page = async |(item_index, page_id)| {
-            let result = self.read_page(&view, page_id).await;
+            let mut result = self.read_page(&view, page_id).await;
+            if result.as_ref().is_ok_and(|content| !matches!(content, PageContent::Image(_))) {
+                result = self.check_absence_marker(page_id.file, position, epoch).await.and(result);
+            }
             sender.send(|output| match result {
                 Ok(content) => {
                     encode_frame(output, FrameKind::Page, request_id, item_index, |body| {
@@ -203,6 +206,23 @@ impl Service {
         }
     }
 
+    /// Fails if `file` has pages that never reached the log.
+    async fn check_absence_marker(
+        &self,
+        file: FileId,
+        position: Position,
+        epoch: Epoch,
+    ) -> Result<(), ServiceError> {
+        let config = &self.server.config;
+        let Some(marker) = file.find_absence_marker(&config.record_format) else { return Ok(()) };
+        let shards = ShardSet([ShardId::for_page(marker, config.shard_count)].into());
+        let view = self.open_view(position, epoch, Duration::MAX, &shards).await?;
+        match self.read_page(&view, marker).await? {
+            PageContent::Image(_) => Err(ServiceError::corrupt(file.describe_absence())),
+            _ => Ok(()),
+        }
+    }
+
     async fn read_file_size(
         &self,
         worker: WorkerId,
@@ -213,6 +233,7 @@ impl Service {
         if map.version != shard_map_version {
             return Err(ServiceError::WrongServer { shard_map_version: map.version });
         }
+        self.check_absence_marker(file, position, epoch).await?;
         let shards = list_shards(&map, |copy| copy == worker);
         let ReadView { session, tail, .. } =
             self.open_view(position, epoch, Duration::MAX, &shards).await?;

@@ -1,8 +1,9 @@
 //! Shares a worker among the tasks of its thread.
 
-use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, Ref, RefCell, RefMut};
 use std::sync::Arc;
 
+use surgepage_client::Client;
 use surgepage_protocol::{ServiceError, WorkerId};
 use surgepage_transport::BacklogLimit;
 use surgepage_worker::{SnapshotPages, Worker};
@@ -37,6 +38,8 @@ pub(super) struct WorkerCell {
     pub has_input: Notify,
     /// Notified after each turn.
     pub turn_finished: Notify,
+    /// Reads absence markers for the connections that do not.
+    pub marker_client: OnceCell<Client>,
     /// Takes the result of the snapshot read in flight.
     pub snapshot_reply: Cell<Option<oneshot::Sender<Result<SnapshotPages, ServiceError>>>>,
 }
@@ -54,6 +57,7 @@ impl WorkerCell {
             receive_gates: Default::default(),
             has_input,
             turn_finished,
+            marker_client: OnceCell::new(),
             snapshot_reply,
         }
     }

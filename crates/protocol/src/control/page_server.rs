@@ -35,8 +35,12 @@ define_method!(GetStoredShardMap, "get_stored_shard_map", Admin, Option<ShardMap
 
 /// Asks a worker for its [`WorkerLoad`]. After a change, the worker repeats the reply ahead of the
 /// connection's next page.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WatchLoad {}
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WatchLoad {
+    /// Whether the client reads [`FileId::find_absence_marker`] itself, so that the worker need not.
+    #[serde(default)]
+    pub checks_absence_markers: bool,
+}
 define_method!(WatchLoad, "watch_load", Reader, WorkerLoad);
 
 /// How short of CPU a worker is, and how far its replay has fallen behind.

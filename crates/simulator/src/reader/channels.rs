@@ -175,7 +175,9 @@ impl RoundIo for RoundContext<'_> {
         let (request_id, replies) = (world.allocate_id(), Rc::<ReplyQueue>::default());
         let socket = channel.socket.take().unwrap_or_else(|| {
             let socket = world.connect_to_server(Address::Reader, channel.index);
-            socket.send_frames(world, |output| WatchLoad {}.encode(output, WATCH_LOAD_REQUEST_ID));
+            socket.send_frames(world, |output| {
+                WatchLoad::default().encode(output, WATCH_LOAD_REQUEST_ID)
+            });
             socket
         });
         let kind = [FrameKind::GetPages, FrameKind::GetPageVersions][request_id as usize % 2];

@@ -1,15 +1,27 @@
 //! WAL that page servers cannot replay never stops a streamed primary, and never gives wrong rows.
 
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::Result;
+use bytes::BytesMut;
 use surgepage_client::Client;
+use surgepage_config::ClusterConfig;
+use surgepage_format::{PageId, Position};
 use surgepage_postgres::RelationFile;
 use surgepage_postgres_process::{Installation, TemporaryServer, run_command};
+use surgepage_protocol::ServiceError;
+use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::page_server::GetFileSize;
+use surgepage_protocol::frame::FrameKind;
+use surgepage_protocol::lineage::ANY_EPOCH;
+use surgepage_protocol::message::GetPages;
+use surgepage_protocol::shard::ShardId;
+use surgepage_transport::{Connector, Endpoint};
 
 use crate::harness::{
-    BINARY, ChildGuard, TestDatabase, assert_error_contains, compile_extension, run_amcheck,
-    wait_until_true,
+    BINARY, ChildGuard, TIMEOUT, TestDatabase, assert_error_contains, compile_extension,
+    run_amcheck, wait_until_true,
 };
 use crate::stream::{create_stream_command, take_backup_for_stream};
 use crate::takeover::promote_node;
@@ -39,6 +51,52 @@ fn run_confirmed_sql(primary: &TemporaryServer, script: &str) -> Result<()> {
     )
 }
 
+/// Asks each worker and archive reader for the absent `page_id`, its file's size, and a page that is
+/// truly unwritten, as a client does that knows no marker.
+async fn check_protocol_replies(
+    config: &ClusterConfig,
+    page_id: PageId,
+    position: Position,
+) -> Result<()> {
+    let map = Client::new(config)?.get_shard_map().await?;
+    let unwritten_id = RelationFile::parse_path("base/5/4000000").unwrap().0.get_page_id(0);
+    let send_request = async |endpoint: Endpoint, encode: &dyn Fn(&mut BytesMut)| loop {
+        let address = config.find_node(endpoint.get_node().unwrap()).unwrap().address;
+        let mut connection = Connector::new(config)?.connect(address, endpoint).await?;
+        connection.sender.send(encode);
+        let frame = connection.reader.read_frame().await?;
+        if frame.kind != FrameKind::Error {
+            return anyhow::Ok(Ok(frame.body));
+        }
+        match frame.parse_json::<ServiceError>()? {
+            error if error.is_retryable() => tokio::time::sleep(Duration::from_millis(50)).await,
+            error => return Ok(Err(error)),
+        }
+    };
+    for (page_id, is_absent) in [(page_id, true), (unwritten_id, false)] {
+        let (page_ids, epoch) = (&[page_id.to_bytes()], ANY_EPOCH);
+        let pages = GetPages { position, epoch, wait_timeout: TIMEOUT, page_ids };
+        let size =
+            GetFileSize { file: page_id.file, position, epoch, shard_map_version: map.version };
+        let copies = &map.shards[ShardId::for_page(page_id, config.shard_count).0 as usize].serving;
+        let list_endpoints = |&worker| [Endpoint::Worker(worker), Endpoint::ArchiveReader(worker)];
+        for endpoint in copies.iter().flat_map(list_endpoints) {
+            let page =
+                send_request(endpoint, &|output| pages.encode_as(FrameKind::GetPages, output, 1))
+                    .await?;
+            let size = send_request(endpoint, &|output| size.encode(output, 1)).await?;
+            if is_absent {
+                [page, size]
+                    .into_iter()
+                    .for_each(|reply| assert_error_contains(reply, "FILE_COPY"));
+            } else {
+                assert_eq!((&page?[..], &size?[..]), (&b""[..], &b"0"[..]), "{endpoint:?}");
+            }
+        }
+    }
+    Ok(())
+}
+
 fn check_readers_refuse_copy(database: &TestDatabase, primary: &TemporaryServer) -> Result<()> {
     let path = primary
         .endpoint
@@ -50,7 +108,7 @@ fn check_readers_refuse_copy(database: &TestDatabase, primary: &TemporaryServer)
         assert_error_contains(client.get_page(page_id, position).await, "FILE_COPY");
         assert_error_contains(client.get_pages(&[page_id], position).await, "FILE_COPY");
         assert_error_contains(client.get_file_size(page_id.file, position).await, "FILE_COPY");
-        anyhow::Ok(())
+        check_protocol_replies(database.cluster.get_config(), page_id, position).await
     })?;
     let output_directory = tempfile::tempdir()?;
     let mut command = Command::new(BINARY);

@@ -12,7 +12,7 @@ use std::task::Waker;
 use arrayvec::ArrayVec;
 use bytes::BytesMut;
 use slotmap::SlotMap;
-use surgepage_format::{PAGE_SIZE, PageId};
+use surgepage_format::{FileId, PAGE_SIZE, PageId};
 use surgepage_protocol::control::page_server::WorkerLoad;
 
 use self::turns::{ClientClass, TurnQueue};
@@ -54,6 +54,8 @@ pub(crate) struct ClientState {
     pub started_page_count: usize,
     /// The id of the client's `watch_load` request, and the last reply to it.
     pub load_watch: Option<(u64, WorkerLoad)>,
+    /// Whether that request has stated that the client reads absence markers itself.
+    pub checks_absence_markers: bool,
     /// Whether it waits for a turn or has the turn. With no requests, it waits for the end of a round.
     is_scheduled: bool,
     class: ClientClass,
@@ -66,6 +68,12 @@ pub(crate) struct ClientState {
 }
 
 impl ClientState {
+    /// Returns the page that must not exist for a reply about the absent pages of `file` to be right,
+    /// unless the client reads it itself.
+    pub fn find_unchecked_marker(&self, file: FileId, format_name: &str) -> Option<PageId> {
+        file.find_absence_marker(format_name).filter(|_| !self.checks_absence_markers)
+    }
+
     /// Returns how many pages a turn may take if the store answers them at once. Their replies are
     /// sent at its end and so need no window, unless the client may not be reading.
     pub fn get_turn_pages(&self, window_room: usize) -> usize {
@@ -137,6 +145,7 @@ impl ClientTable {
             queued_page_count: 0,
             started_page_count: 0,
             load_watch: None,
+            checks_absence_markers: false,
             is_scheduled: false,
             class: ClientClass::New,
             served_page_count: 0,

@@ -5,31 +5,48 @@ use surgepage_format::{FileId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::encode_control_reply;
 use surgepage_protocol::control::page_server::PageList;
+use surgepage_protocol::frame::WHOLE_REQUEST;
 use surgepage_protocol::shard::ShardId;
 
+use super::clients::ClientState;
 use super::replies::convert_read_error;
 use super::request::{MetadataQuery, Request};
+use crate::host::UncheckedReply;
 use crate::state::SharedState;
 
 const STRIPES_PER_LIST: usize = 128;
 
-/// Appends the reply to `request`, whose target is `query`, to `output`.
-pub(super) fn encode_query_reply(
-    output: &mut BytesMut,
+/// Answers `request`, whose target is `query`.
+pub(super) fn send_query_reply(
+    client: &ClientState,
     state: &SharedState,
     request: &Request,
     query: MetadataQuery,
 ) {
+    let Request { id: request_id, position, .. } = *request;
+    let (mut frame, mut marker) = (BytesMut::new(), None);
     match query {
         MetadataQuery::FileSize { file, shard_map_version } => {
-            let result = get_file_size(state, file, request.position, shard_map_version);
-            encode_control_reply(output, request.id, &result)
+            let result = get_file_size(state, file, position, shard_map_version);
+            encode_control_reply(&mut frame, request_id, &result);
+            marker =
+                result.ok().and(client.find_unchecked_marker(file, &state.config.record_format));
         }
-        MetadataQuery::PageList { shard, cursor } => encode_control_reply(
-            output,
-            request.id,
-            &list_pages(state, shard, request.position, cursor),
-        ),
+        MetadataQuery::PageList { shard, cursor } => {
+            let result = list_pages(state, shard, position, cursor);
+            encode_control_reply(&mut frame, request_id, &result);
+        }
+    }
+    let item_index = WHOLE_REQUEST;
+    match marker {
+        Some(marker) => client.sink.send_unless_marked(UncheckedReply {
+            marker,
+            position,
+            request_id,
+            item_index,
+            frame,
+        }),
+        None => client.sink.queue_frames(&mut |output| output.extend_from_slice(&frame)),
     }
 }
 

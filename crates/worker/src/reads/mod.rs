@@ -32,8 +32,8 @@ pub use self::clients::ClientId;
 use self::clients::{ClientTable, PAGES_PER_TURN};
 use self::internal::INTERNAL_TOKEN;
 pub(crate) use self::internal::InternalReads;
-use self::metadata::encode_query_reply;
 pub(crate) use self::metadata::list_pages;
+use self::metadata::send_query_reply;
 pub(crate) use self::replies::SHARD_NOT_LOADED_REASON;
 use self::replies::{PageRead, ReadCounters, ReadTimes, ReplyContext, ReplyEncoder};
 use self::request::{Request, Target};
@@ -138,9 +138,11 @@ impl ReadQueue {
         if let Some(request) = Request::for_metadata(request_id, &call, now)? {
             self.accept_request(state, client, request, Duration::MAX)?;
         } else if call.method == WatchLoad::METHOD {
-            let (WatchLoad {}, load) = (call.parse_params()?, self.encoder.load);
+            let (WatchLoad { checks_absence_markers }, load) =
+                (call.parse_params()?, self.encoder.load);
             let connection = self.clients.get_client_mut(client).expect("the connection is open");
             connection.load_watch = Some((request_id, load));
+            connection.checks_absence_markers = checks_absence_markers;
             connection
                 .sink
                 .queue_frames(&mut |output| WatchLoad::encode_reply(output, request_id, &Ok(load)));
@@ -247,8 +249,12 @@ impl ReadQueue {
 
     /// Continues started reads, and gives one client its turn. Returns whether there was work.
     pub fn run_step(&mut self, state: &mut SharedState, now: Instant) -> bool {
-        let context =
-            ReplyContext { shards: &state.assignment.shards, horizon: state.log.horizon, now };
+        let context = ReplyContext {
+            shards: &state.assignment.shards,
+            horizon: state.log.horizon,
+            format_name: &state.config.record_format,
+            now,
+        };
         // Started reads go first, but a long chain does not hold up new ones.
         let mut has_continued = false;
         for _ in 0..PAGES_PER_TURN {
@@ -288,8 +294,12 @@ impl ReadQueue {
         else {
             return false;
         };
-        let context =
-            ReplyContext { shards: &state.assignment.shards, horizon: state.log.horizon, now };
+        let context = ReplyContext {
+            shards: &state.assignment.shards,
+            horizon: state.log.horizon,
+            format_name: &state.config.record_format,
+            now,
+        };
         let connection = self.clients.get_client(client).expect("the client has the turn");
         let max_started_count = connection.started_page_count + max_page_count;
         for _ in 0..connection.get_turn_pages(max_page_count) {
@@ -305,10 +315,8 @@ impl ReadQueue {
                     (page_ids[usize::from(item_index)], item_index, *kind)
                 }
                 &mut Target::Metadata(query) => {
-                    connection.sink.queue_frames(&mut |output| {
-                        encode_query_reply(output, state, request, query)
-                    });
-                    connection.requests.pop_front();
+                    let request = connection.requests.pop_front().expect("it is the first");
+                    send_query_reply(connection, state, &request, query);
                     break;
                 }
             };

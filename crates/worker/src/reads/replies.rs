@@ -17,6 +17,7 @@ use surgepage_store::{ReadError, ReadKind, ReadReply, ReadRequest, WaitCause};
 use super::clients::{ClientId, ClientTable};
 use super::waiting::{MAX_WAITING_PAGES, MAX_WAITING_PAGES_PER_CLIENT};
 use crate::assignment::AssignedShards;
+use crate::host::UncheckedReply;
 
 /// The reason by which a peer knows that this worker has no copy of a shard.
 pub(crate) const SHARD_NOT_LOADED_REASON: &str = "the worker has not loaded the shard";
@@ -75,6 +76,7 @@ pub(super) struct ReplyContext<'a> {
     pub shards: &'a AssignedShards,
     /// The cluster's horizon.
     pub horizon: Position,
+    pub format_name: &'a str,
     pub now: Instant,
 }
 
@@ -122,7 +124,7 @@ impl ReplyEncoder {
         context: &ReplyContext,
     ) {
         let ReadRequest { token, page_id, kind, .. } = reply.request;
-        let ReplyContext { shards, horizon, now } = *context;
+        let ReplyContext { shards, horizon, format_name, now } = *context;
         let PageRead {
             client,
             request_id,
@@ -191,7 +193,14 @@ impl ReplyEncoder {
                 encode_error(output, request_id, item_index, &error)
             }
         };
-        if reply.wait_cause.is_some() && state.started_page_count > 0 {
+        if matches!((kind, &reply.result), (ReadKind::Client, Ok(None)))
+            && let Some(marker) = state.find_unchecked_marker(page_id.file, format_name)
+        {
+            let mut frame = BytesMut::new();
+            encode_reply(&mut frame);
+            let reply = UncheckedReply { marker, position, request_id, item_index, frame };
+            state.sink.send_unless_marked(reply);
+        } else if reply.wait_cause.is_some() && state.started_page_count > 0 {
             // Disk reads complete in any order. Queued, the client's replies of this turn share a send.
             state.sink.queue_frames(&mut encode_reply);
         } else {

@@ -1,5 +1,6 @@
 //! The task of one client's connection, from its handshake to its close.
 
+mod absence;
 mod calls;
 mod requests;
 mod sink;
@@ -24,7 +25,7 @@ pub(super) async fn serve_connection(cell: Rc<WorkerCell>, incoming: Box<Incomin
         Err(error) => return tracing::debug!(%error, "a handshake failed"),
     };
     let (sender, signals) = (connection.sender.clone(), Rc::new(SinkSignals::default()));
-    let sink = SocketSink { sender: sender.clone(), signals: signals.clone() };
+    let sink = SocketSink::new(&cell, sender.clone(), signals.clone());
     let client = cell.borrow_for_input().handle_connect(Instant::now(), Box::new(sink));
     let drain_task = spawn_local(resume_after_drain(cell.clone(), client, sender, signals.clone()));
     let mut reader = RequestReader::new(cell, client, connection);

@@ -1,13 +1,14 @@
 //! Carries a worker's replies to a client's socket.
 
-use std::cell::Cell;
-use std::rc::Rc;
+use std::cell::{Cell, OnceCell};
+use std::rc::{Rc, Weak};
 
 use bytes::BytesMut;
 use surgepage_transport::FrameSender;
-use surgepage_worker::{ClientId, ReplySink};
+use surgepage_worker::{ClientId, ReplySink, UncheckedReply};
 use tokio::sync::Notify;
 
+use super::absence::AbsenceChecker;
 use crate::worker::cell::WorkerCell;
 
 /// What the worker tells the tasks of a connection.
@@ -18,8 +19,17 @@ pub(super) struct SinkSignals {
 }
 
 pub(super) struct SocketSink {
-    pub sender: FrameSender,
-    pub signals: Rc<SinkSignals>,
+    sender: FrameSender,
+    signals: Rc<SinkSignals>,
+    /// The cell's worker owns the sink.
+    cell: Weak<WorkerCell>,
+    absence_checker: OnceCell<AbsenceChecker>,
+}
+
+impl SocketSink {
+    pub fn new(cell: &Rc<WorkerCell>, sender: FrameSender, signals: Rc<SinkSignals>) -> Self {
+        Self { sender, signals, cell: Rc::downgrade(cell), absence_checker: OnceCell::new() }
+    }
 }
 
 impl ReplySink for SocketSink {
@@ -29,6 +39,12 @@ impl ReplySink for SocketSink {
 
     fn queue_frames(&self, encode: &mut dyn FnMut(&mut BytesMut)) {
         self.sender.send(encode);
+    }
+
+    fn send_unless_marked(&self, reply: UncheckedReply) {
+        let Some(cell) = self.cell.upgrade() else { return };
+        let start_checker = || AbsenceChecker::start(cell, self.sender.clone());
+        self.absence_checker.get_or_init(start_checker).add_reply(&self.sender, reply);
     }
 
     fn get_queued_bytes(&self) -> usize {

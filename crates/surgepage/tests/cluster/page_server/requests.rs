@@ -153,7 +153,7 @@ async fn lagging_worker_reports_its_pressure_ahead_of_the_next_page() {
     .await;
     let mut connection = scenario.connect_to_worker().await;
     wait_until("an idle worker reports no pressure", async || {
-        connection.sender.send(|output| WatchLoad {}.encode(output, 7));
+        connection.sender.send(|output| WatchLoad::default().encode(output, 7));
         let frame = connection.reader.read_frame().await.unwrap();
         (frame.parse_json::<WorkerLoad>().unwrap().pressure == 0).then_some(())
     })
