@@ -1,6 +1,6 @@
 //! Reports which positions an archive can restore.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use surgepage_format::Position;
@@ -9,6 +9,9 @@ use crate::log_segment::LOG_START_PATH;
 use crate::paths::IDENTITY_PATH;
 use crate::segment_name::{DIRECTORY_SHIFT, build_directory_path, get_latest_write_time};
 use crate::{Archive, ArchiveError, SegmentRange, StoredSegment};
+
+/// For a more recent time, a gap in the log can be an upload in flight.
+const MAX_GAP_AGE: Duration = Duration::from_secs(5);
 
 /// The positions that an archive can restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -126,6 +129,21 @@ impl Archive {
             self.check_upload_delays(position).await?;
         }
         Ok(position)
+    }
+
+    /// Fails if the segment after `position` is lost, since it may have been archived by `time` too.
+    pub async fn check_no_gap_after(
+        &self,
+        position: Position,
+        time: SystemTime,
+    ) -> Result<(), ArchiveError> {
+        if time.elapsed().is_ok_and(|age| age > MAX_GAP_AGE)
+            && self.find_last_segment_end().await? > position
+            && self.list_next_segments(position).await?.is_empty()
+        {
+            return Err(self.explain_missing_log(position, position).await);
+        }
+        Ok(())
     }
 
     /// Like [`Self::find_position_at`], but after a late upload the position is much earlier.

@@ -100,6 +100,7 @@ pub async fn find_position_at(
         let time = Timestamp::try_from(time).unwrap_or_default();
         format!("the archive holds no log from before {time}")
     })?;
+    archive.check_no_gap_after(position, time).await?;
     // It also works without certificates, and with the cluster gone.
     if position == archive.find_last_segment_end().await?
         && let Ok(client) = Client::new(config)

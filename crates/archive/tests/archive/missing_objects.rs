@@ -1,7 +1,8 @@
 //! A position is restorable while any chain of snapshots and log to it is complete. Otherwise the
 //! scrub says so.
 
-use std::fs;
+use std::fs::{self, File};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use surgepage_archive::{Archive, UnrecordedTime, link_restore};
@@ -143,5 +144,24 @@ async fn owner_outlasts_the_damage_of_each_copy_in_turn() -> Result<()> {
         assert!(pages == fixture.compute_pages(650));
         archive.delete_expired(&mut UnrecordedTime::default(), Position::MAX).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn time_before_a_gap_is_not_resolved() -> Result<()> {
+    let (fixture, now) = (Fixture::create().await?, SystemTime::now());
+    fixture.upload_log(0..300, 100).await?;
+    let paths = fixture.list_files("log");
+    for (path, hours) in paths.iter().zip([5, 3, 1]) {
+        File::open(path)?.set_modified(now - Duration::from_hours(hours))?;
+    }
+    let time = now - Duration::from_hours(2);
+    let find_position = async || {
+        let position = fixture.archive.find_position_at(time).await?.unwrap();
+        fixture.archive.check_no_gap_after(position, time).await.map(|()| position)
+    };
+    assert_eq!(find_position().await?, fixture.get_position(200));
+    fs::remove_file(&paths[1])?;
+    assert_error(find_position().await, "under log/ is missing");
     Ok(())
 }
