@@ -55,6 +55,8 @@ async fn new_archive_ignores_a_late_manifest_of_the_lost_one() -> Result<()> {
     fixture.write_snapshot(0..SHARD_COUNT, 500..600).await?;
     let path = fixture.list_files("manifests").remove(0);
     let contents = fs::read(&path)?;
+    // The log of a database that is known to start empty would need no snapshot.
+    fixture.config.is_imported = None;
     replace_archive(&mut fixture).await?;
     fs::create_dir(path.parent().unwrap())?;
     fs::write(&path, contents)?;
