@@ -58,8 +58,8 @@ pub enum RecoveryRefusal {
     Unneeded,
     #[error(
         "log replicas {survivor} and {id} hold logs of different epochs, which end at {log_end} and \
-         {other_end}; keep its files, and restart log replica {id}, whose epoch has ended, on an \
-         empty data directory first"
+         {other_end}; restart log replica {id}, whose epoch has ended, on an empty data directory \
+         first. Keep its files, which may have the last copy of other records"
     )]
     EndedEpoch { survivor: ReplicaId, log_end: Position, id: ReplicaId, other_end: Position },
     #[error(

@@ -24,6 +24,9 @@ A joined replica without the permission votes, but starts no election, and repor
 The first version sent `force_trust` as soon as every replica had answered `join_recovery`. The simulator crashed one before its term was durable, and that one never followed
 the new epoch. The command now waits until every status shows the term.
 
+A step first counted as a recovery only from a whole million. One seed of 7,000 interrupted the command after its first request: the other replicas elected a leader,
+so the joined one's term was 999,999 ahead. They took it, and their next election began an epoch. The threshold is now half a million.
+
 ## The position that the command names
 
 It is the survivor's saved position, raised by page servers that hold its tail, and lowered to where a page server's lineage forks. With `saved_records_lost` it is at most the

@@ -15,9 +15,10 @@ use crate::storage::VoteRecord;
 /// How far a forced recovery advances the term, past any that a lost disk has used.
 pub(crate) const TERMS_PER_EPOCH: u64 = 1_000_000;
 
-/// Returns whether a forced recovery lies between `earlier_term` and `term`.
+/// Returns whether a forced recovery lies between `earlier_term` and `term`. The threshold is half of
+/// its step, because replicas that have not joined may hold further elections.
 pub(crate) fn follows_recovery(term: Term, earlier_term: Term) -> bool {
-    get_term_sequence(term) >= get_term_sequence(earlier_term) + TERMS_PER_EPOCH
+    get_term_sequence(term) >= get_term_sequence(earlier_term) + TERMS_PER_EPOCH / 2
 }
 
 impl Consensus {

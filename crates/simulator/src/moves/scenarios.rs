@@ -567,6 +567,23 @@ fn disk_of_an_ended_epoch_takes_no_term_from_a_replica_that_copies_the_log() {
 }
 
 #[test]
+fn replicas_that_elect_another_leader_take_no_term_from_one_that_has_joined_a_recovery() {
+    run_scenario(3, false, |site| {
+        let plan = site.read_recovery_plan(&[0, 1, 2]).unwrap();
+        let leader = plan.get_survivor().status.leader.unwrap();
+        let (joined, steps) = (leader.0 as usize, plan.list_join_steps(&[]).into_iter());
+        site.isolate_hosts(&[joined]);
+        site.run_recovery_steps(&[0, 1, 2], steps.filter(|step| step.0 == leader)).unwrap();
+        site.run_for(REFUSAL_DURATION);
+        site.heal_faults();
+        site.run_for(REFUSAL_DURATION);
+        let get_term = |index| site.get_replica(index).unwrap().get_status().term;
+        assert!(get_term((joined + 1) % 3) < get_term(joined));
+        site.force_recovery(&[0, 1, 2], false).unwrap();
+    });
+}
+
+#[test]
 fn lagging_replica_stores_no_refusal_after_a_recovery() {
     run_scenario(3, true, |site| {
         site.move_all_at_once();

@@ -44,10 +44,14 @@ struct Run {
     has_reported_loss: bool,
 }
 
+fn find_traced_seed() -> Option<u64> {
+    Some(std::env::var("SURGEPAGE_TRACED_SEED").ok()?.parse().expect("the seed is a number"))
+}
+
 impl Run {
     fn new(seed: u64) -> Self {
         let replica_count = [3, 3, 5][seed as usize % 3];
-        let is_traced = std::env::var("SURGEPAGE_TRACED_SEED") == Ok(seed.to_string());
+        let is_traced = find_traced_seed() == Some(seed);
         Self {
             site: Site::create(seed, replica_count, false, is_traced),
             workers: [0, 1].map(|id| Worker::new(ServerId(id))),
@@ -285,6 +289,9 @@ fn rollback_of_a_majority_stops_the_log_and_its_remedies_lose_no_further_record(
         result
             .unwrap_or_else(|_| panic!("seed {seed} fails; set SURGEPAGE_TRACED_SEED to trace it"))
     };
+    if let Some(seed) = find_traced_seed() {
+        return drop(run_seed(seed));
+    }
     let counters: BTreeMap<_, _> = (0..300).into_par_iter().flat_map_iter(run_seed).collect();
     for name in [
         "current disks put back",

@@ -52,10 +52,11 @@ impl Run {
         let obsolete_id = match plan.check_logs() {
             Ok(()) => None,
             Err(RecoveryRefusal::Unneeded) => return Ok(()),
-            Err(RecoveryRefusal::EndedEpoch { id, .. }) => Some(id),
             // The operator chooses between two logs, and so accepts the loss of the other's records.
             Err(
-                RecoveryRefusal::OtherEpoch { id, .. } | RecoveryRefusal::OtherRecords { id, .. },
+                RecoveryRefusal::EndedEpoch { id, .. }
+                | RecoveryRefusal::OtherEpoch { id, .. }
+                | RecoveryRefusal::OtherRecords { id, .. },
             ) => {
                 let other = self.site.get_replica(id.0 as usize).unwrap().compute_end_lineage();
                 let fork = plan.get_survivor().lineage.find_fork(&other);
