@@ -11,7 +11,7 @@ use crate::LogHandle;
 
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// How long the log is idle before its last sync is recorded by a write of its own.
+/// How often a sync is recorded by a write of its own, and how long the log is idle before the last is.
 const SYNC_RECORD_DELAY: Duration = Duration::from_millis(20);
 
 /// Starts the thread, and returns a receiver of the error that ends it.
@@ -32,7 +32,7 @@ fn perform_writes(
     mut writer: SegmentWriter,
     receiver: &Receiver<StorageWrite>,
 ) -> io::Result<()> {
-    let mut writes = Vec::new();
+    let (mut writes, mut record_time) = (Vec::new(), Instant::now());
     loop {
         writes.extend(receiver.recv_timeout(SYNC_RECORD_DELAY));
         if writes.is_empty() {
@@ -57,6 +57,10 @@ fn perform_writes(
                 handle.0.maintenance_wakeup.notify_one();
             }
             writes.drain(..write_count);
+            if record_time.elapsed() >= SYNC_RECORD_DELAY {
+                writer.record_sync()?;
+                record_time = Instant::now();
+            }
         }
     }
 }

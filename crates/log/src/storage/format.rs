@@ -3,7 +3,8 @@
 //! Each is a metadata record: a `u32` CRC-32C of the rest, an 8-byte magic, a `u32` version and the
 //! postcard fields, padded with zeros to 512 bytes. A file begins with two copies of its record,
 //! one block each. A segment continues with a state snapshot and then consecutive entries.
-//! A [`SyncRecord`] follows the last entry, at the next multiple of 512 bytes.
+//! A [`SyncRecord`] follows the last entry in the next block, and another is in the segment's last
+//! block. Any multiple of 512 bytes can hold one.
 //!
 //! A field may be added at the end of a record: it decodes from the padding as 0 or `None`.
 

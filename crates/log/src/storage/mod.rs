@@ -19,6 +19,8 @@ mod maintenance;
 mod reader;
 mod recovery;
 #[cfg(test)]
+mod tail_tests;
+#[cfg(test)]
 mod tests;
 mod unreadable;
 mod writer;

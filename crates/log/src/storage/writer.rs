@@ -90,12 +90,17 @@ impl SegmentWriter {
     }
 
     /// Records that the last entries are synced, so that damage to them is not taken for a torn
-    /// write. Call it when no write is waiting, since the next one would record the same.
+    /// write. The record goes to the segment's last block, where damage to the tail does not reach it,
+    /// until the entries approach that block.
     pub fn record_sync(&mut self) -> io::Result<()> {
-        if self.file.is_some() {
-            self.write_tail(vec![&self.tail_bytes], self.mark.last_index, 0)?;
+        let Some(file) = self.file else { return Ok(()) };
+        let (offset, synced_index) =
+            (self.storage.segment_bytes - BLOCK_BYTES, self.mark.last_index);
+        if self.tail_offset + BLOCK_BYTES >= offset {
+            return self.write_tail(vec![&self.tail_bytes], synced_index, 0).map(drop);
         }
-        Ok(())
+        let record = SyncRecord { segment_salt: self.mark.segment_salt, synced_index };
+        self.storage.disk.write_blocks(file, offset, &[&record.encode_record()])
     }
 
     fn write_vote(&mut self, vote: VoteRecord) -> io::Result<()> {
@@ -186,7 +191,8 @@ impl SegmentWriter {
         Ok(encoded_entries.len())
     }
 
-    /// Writes `parts` from the last block on, then a [`SyncRecord`], then zeros up to `zeroed_end`.
+    /// Writes `parts` from the last block on, then a [`SyncRecord`] in a block that holds no entry,
+    /// then zeros up to `zeroed_end`. In the segment's last block, the record shares that block.
     fn write_tail(
         &self,
         parts: Vec<&[u8]>,
@@ -195,7 +201,10 @@ impl SegmentWriter {
     ) -> io::Result<LogFile> {
         let file = self.file.expect("a replica starts a segment before its first entry");
         let end = self.tail_offset + parts.iter().map(|part| part.len()).sum::<usize>();
-        let mut trailer = vec![0; end.next_multiple_of(RECORD_BYTES) - end];
+        let record_offset = Some(end.next_multiple_of(BLOCK_BYTES))
+            .filter(|offset| *offset < self.storage.segment_bytes)
+            .unwrap_or(end.next_multiple_of(RECORD_BYTES));
+        let mut trailer = vec![0; record_offset - end];
         trailer.extend(
             SyncRecord { segment_salt: self.mark.segment_salt, synced_index }.encode_record(),
         );
