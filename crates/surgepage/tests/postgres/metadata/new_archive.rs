@@ -10,7 +10,8 @@ use surgepage_format::Position;
 use surgepage_local_cluster::NodeId;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
-use surgepage_protocol::control::metadata::GetMetadata;
+use surgepage_protocol::control::log::GetReplicaStatus;
+use surgepage_protocol::control::metadata::{GetMetadata, ReadMetadataObject};
 
 use super::slru_segments::UnreachableObject;
 use super::{
@@ -355,6 +356,48 @@ fn trimmed_log_outlasts_the_archive_and_every_directory() -> Result<()> {
     wait_until_restorable(&database, save_record_after(&primary, "")?)?;
     publish_snapshot(&primary)?;
     check_restored_primary(&database, save_record_after(&primary, "")?, check_node)
+}
+
+#[test]
+fn replicas_that_are_wiped_in_turn_after_a_lost_archive_keep_the_database() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let (cluster, primary) = (&database.cluster, database.start_node(&[])?);
+    let replicas = &cluster.get_config().log_replicas;
+    primary.endpoint.run_sql("create table t as select 7")?;
+    let message = "select pg_logical_emit_message(false, '', repeat('x', 4000000), true)";
+    wait_until("the replicas delete the import's metadata", || {
+        primary.endpoint.run_sql(&format!("{message} from generate_series(1, 10)"))?;
+        publish_snapshot(&primary)?;
+        Ok(replicas.iter().all(|replica| !replica.data_directory.join("mirror").exists()))
+    })?;
+    drop(primary);
+    let client = cluster.create_client()?.with_timeout(TIMEOUT);
+    let wait_for_copies = |id| {
+        wait_until("the replica has every object", || {
+            let record = database.runtime.block_on(client.call_leader(&GetMetadata {}))?.unwrap();
+            Ok(record.iterate_objects().all(|name| {
+                let request = ReadMetadataObject { name: name.clone() };
+                matches!(database.runtime.block_on(client.call_replica(id, &request)), Ok(Some(_)))
+            }))
+        })
+    };
+    replicas.iter().try_for_each(|replica| wait_for_copies(replica.id))?;
+    lose_archive(&database)?;
+    for replica in replicas {
+        let node = NodeId::LogReplica(replica.id);
+        cluster.kill(node);
+        cluster.wipe(node)?;
+        cluster.start(node)?;
+        wait_until("the replica has caught up", || {
+            let call = client.call_replica(replica.id, &GetReplicaStatus {});
+            let status = database.runtime.block_on(call);
+            Ok(status.is_ok_and(|status| status.is_current && !status.is_recovering))
+        })?;
+        wait_for_copies(replica.id)?;
+    }
+    create_archive(&database)?;
+    assert_eq!(database.start_node(&[])?.endpoint.run_sql("table t")?, "7");
+    Ok(())
 }
 
 fn lose_log_majority_and_archive(database: &TestDatabase) -> Result<()> {
