@@ -1,4 +1,5 @@
-//! Reconstructs shards from the archive for a worker, which reads the result part by part.
+//! Reconstructs shards from the archive, or without one from the whole log, for a worker, which
+//! reads the result part by part.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use super::TransferError;
 use super::archive_access::{
     make_room_for_download, open_archive, run_on_new_thread, wait_while_archive_advances,
 };
+use super::page_source::reconstruct_shards;
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
@@ -37,9 +39,12 @@ impl ReconstructionHandle {
         let serve_reads = async move {
             let options = build_reconstruct_options(&server);
             let prepare_download = async {
-                let archive = open_archive(&server).await?;
-                // The worker retains all history during its load, so the wait must end.
-                wait_while_archive_advances(&server, &archive, *range.end()).await?;
+                let mut archive = None;
+                if server.config.archive.is_some() {
+                    let archive = archive.insert(open_archive(&server).await?);
+                    // The worker retains all history during its load, so the wait must end.
+                    wait_while_archive_advances(&server, archive, *range.end()).await?;
+                }
                 // Shards without a copy are worse than a smaller margin, so the load starts regardless.
                 if *range.end() > server.config.start_position {
                     make_room_for_download(&server, &options).await?;
@@ -48,7 +53,13 @@ impl ReconstructionHandle {
             };
             let archive = run_until_cancelled(&mut reads, prepare_download).await??;
             run_on_new_thread(async move || {
-                let download = archive.reconstruct_history(&shards, range, options);
+                let download = async {
+                    let Some(archive) = archive else {
+                        let client = server.client.create_sibling();
+                        return reconstruct_shards(None, &client, &shards, range, options).await;
+                    };
+                    Ok(archive.reconstruct_history(&shards, range, options).await?)
+                };
                 let reconstruction = run_until_cancelled(&mut reads, download).await??;
                 worker
                     .send_call_result(start_id, Ok::<_, TransferError>(CallReply::Done(())))

@@ -394,6 +394,17 @@ impl ShardLoader {
                 start_load(state, &self.shards, log_start, log_start, true);
                 Phase::CreatingEmptyShards
             }
+            Source::LogReconstruction => {
+                let (log_start, horizon) = (state.config.start_position, leader.horizon);
+                let position = start_load(state, &self.shards, log_start, horizon, true);
+                let range = horizon.max(log_start).min(position)..=position;
+                self.peer_probe = PeerProbe::new([], now);
+                Phase::LoadingFromArchive(ArchiveLoad::start(
+                    &self.shards,
+                    range,
+                    &mut state.outbox,
+                ))
+            }
         })
     }
 

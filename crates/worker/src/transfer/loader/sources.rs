@@ -28,6 +28,8 @@ pub(super) enum Source {
     Archive(PeerProbe),
     /// The shards are empty at the start of the log, which is whole.
     Log,
+    /// The log is whole, but the store is past its start, so the caller reconstructs the shards.
+    LogReconstruction,
 }
 
 /// What a worker has learned about its sources since it last had all its shards.
@@ -173,6 +175,11 @@ impl SourceSelector {
         self.peer_outage_start.get_or_insert(now);
         if !has_archive && can_replay_whole_log {
             return Ok(Source::Log);
+        } else if has_complete_log(config, leader)
+            && assigned.serving.is_empty()
+            && leader.placement.as_ref().is_some_and(|status| status.unavailable_shard_count > 0)
+        {
+            return Ok(Source::LogReconstruction);
         } else if !has_archive {
             let has_damage = self.damaged_copies.iter().any(|(shard, _)| shards.contains(shard));
             let error = if has_damage && can_peers_repair {

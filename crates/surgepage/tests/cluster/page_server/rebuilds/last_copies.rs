@@ -193,3 +193,28 @@ async fn moved_shard_is_kept_while_its_new_server_answers_without_it() {
     scenario.cluster.resume(SERVER);
     scenario.history.assert_pages_match(&client, scenario.history.end).await;
 }
+
+#[tokio::test]
+async fn drained_server_replaces_the_only_copy_from_the_whole_log() {
+    let mut scenario = Scenario::start_with(2, SHORT_HISTORY, |config| {
+        (config.no_archive, config.is_imported, config.copies) = (true, Some(false), 1);
+        config.rereplication_timeout = Duration::from_secs(1);
+    })
+    .await;
+    scenario.append_records(40_000).await;
+    scenario.append_leased_records(40_000).await;
+    scenario.cluster.run_command(&["servers", "drain", "0"]).expect_success();
+    scenario.append_leased_records(40_000).await;
+    scenario.cluster.kill(OTHER_SERVER);
+    wait_until("the lost server is silent", async || {
+        let status = scenario.client.call_leader(&GetReplicaStatus {}).await.ok()?;
+        (!status.placement?.silent_servers.is_empty()).then_some(())
+    })
+    .await;
+    scenario.cluster.run_command(&["servers", "add", "0"]).expect_success();
+    scenario.cluster.run_command(&["servers", "drain", "1"]).expect_success();
+    scenario.append_records(40_000).await;
+    for &position in scenario.leased_positions.iter().chain([&scenario.history.end]) {
+        scenario.history.assert_pages_match(&scenario.client, position).await;
+    }
+}
