@@ -19,6 +19,9 @@ use crate::transfer::has_atomic_batches;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(15);
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// How long `create` waits for the next upload of log that only a minority of the replicas hold.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Show what the archive can restore, or replace a lost archive
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  surgepage archive range --cluster cluster.toml")]
@@ -107,12 +110,16 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 }
                 sleep(CHECKPOINT_POLL_INTERVAL).await;
             };
+            let minority_end = find_minority_log_end(&status);
             if (config.is_imported == Some(true) || start > config.start_position)
                 && !accept_lost_shards
             {
                 check_shards_loaded(&client, status, start).await?;
             }
             Archive::create_at(config, start).await?;
+            if let Some(end) = minority_end.filter(|end| *end > start) {
+                wait_for_upload(&Archive::open_read_only(config).await?, end).await?;
+            }
             common.output.print(&start, |start| {
                 format!(
                     "the archive starts at position {start}; if [archive] has changed, restart the \
@@ -163,10 +170,7 @@ async fn find_retained_log_start(
         let start = find_surviving_log_start(client.get_config()).await;
         return Ok((start.context("the log service has no leader")?, false));
     };
-    let replicas = status.log_replicas.iter().filter_map(|node| node.status.as_ref());
-    let current_replicas = replicas.filter(|replica| replica.is_current && !replica.is_recovering);
-    let mut starts = Vec::from_iter(current_replicas.map(|replica| replica.trimmed));
-    starts.sort_unstable();
+    let starts = list_log_starts(status);
     let majority_start = starts.get(status.log_replicas.len() / 2).copied();
     let is_checkpointed = |start: &Position| {
         let mut servers = status.page_servers.iter().map(|node| node.status.as_ref());
@@ -178,6 +182,42 @@ async fn find_retained_log_start(
     let start = majority_start.filter(is_checkpointed).unwrap_or(oldest_start);
     let are_servers_running = status.page_servers.iter().all(|node| node.status.is_some());
     Ok((start, are_servers_running && Some(start) != majority_start))
+}
+
+/// Returns the starts of the current replicas' logs, in ascending order.
+fn list_log_starts(status: &ClusterStatus) -> Vec<Position> {
+    let replicas = status.log_replicas.iter().filter_map(|node| node.status.as_ref());
+    let current_replicas = replicas.filter(|replica| replica.is_current && !replica.is_recovering);
+    let mut starts = Vec::from_iter(current_replicas.map(|replica| replica.trimmed));
+    starts.sort_unstable();
+    starts
+}
+
+/// Returns the position before which at most a minority of the replicas are known to hold the log,
+/// if the log has a leader.
+fn find_minority_log_end(status: &ClusterStatus) -> Option<Position> {
+    let starts = status.find_leader().map(|_| list_log_starts(status))?;
+    starts.get(status.log_replicas.len() / 2).or(starts.last()).copied()
+}
+
+/// Waits until the archived log reaches `end`, after which it depends on no single replica's disk.
+async fn wait_for_upload(archive: &Archive, end: Position) -> anyhow::Result<()> {
+    eprintln!("waiting for the upload of the log before position {end}, which most replicas lack");
+    let (mut archived, mut deadline) = (Position(0), Instant::now() + UPLOAD_TIMEOUT);
+    while archived < end {
+        anyhow::ensure!(
+            Instant::now() < deadline,
+            "the archive exists, but has received no log for {UPLOAD_TIMEOUT:?}, and most replicas \
+             lack the log before position {end}; restart each replica with this [archive], and \
+             keep their disks until `surgepage status` shows no problem of the archive"
+        );
+        sleep(CHECKPOINT_POLL_INTERVAL).await;
+        let segment_end = archive.find_last_segment_end().await?;
+        if segment_end > archived {
+            (archived, deadline) = (segment_end, Instant::now() + UPLOAD_TIMEOUT);
+        }
+    }
+    Ok(())
 }
 
 fn format_range(
