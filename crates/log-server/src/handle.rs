@@ -12,7 +12,7 @@ use surgepage_log::entry::Entry;
 use surgepage_log::storage::{
     BLOCK_BYTES, DamagedEntry, LogStorage, ReadError, ReadStart, StorageWrite,
 };
-use surgepage_log::{EntryRead, GateRecord, Replica, Reply, Request};
+use surgepage_log::{CoreStatus, EntryRead, GateRecord, Replica, Reply, Request};
 use surgepage_monitoring::NodeProber;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::archive::PlacementStatus;
@@ -103,7 +103,7 @@ impl LogHandle {
         replica: Replica,
         write_sender: mpsc::Sender<StorageWrite>,
     ) -> io::Result<Self> {
-        let ReplicaStatus { id, saved, .. } = replica.get_status();
+        let CoreStatus { id, saved, .. } = replica.get_status();
         let peers = config.log_replicas.iter().filter(|peer| peer.id != id);
         Ok(Self(Arc::new(LogNode {
             id,
@@ -158,7 +158,6 @@ impl LogHandle {
         let sync_latency = self.lock_driver().sync_latency;
         ReplicaStatus {
             stored_index: Some(self.inspect_replica(|own| own.get_log().get_stable_index())),
-            trimmed: storage.get_log_start().position,
             disk_used_bytes,
             disk_free_bytes: gauges.capacity_bytes.load(Relaxed).saturating_sub(disk_used_bytes),
             subscriber_count: gauges.subscriber_count.load(Relaxed),
@@ -176,7 +175,8 @@ impl LogHandle {
 
     /// Returns the core's status, with every problem of the process.
     pub(crate) fn get_replica_status(&self) -> ReplicaStatus {
-        let mut status = self.inspect_replica(Replica::get_status);
+        let status = self.inspect_replica(Replica::get_status);
+        let mut status = status.into_replica_status(self.0.storage.get_log_start().position);
         status.problems.extend(self.0.disk_problems.list_problems());
         status.problems.extend(self.find_address_problem());
         status

@@ -75,8 +75,8 @@ pub enum LogServerError {
     #[error("the log was created with {stored}, which cannot change to {configured}")]
     ChangedSetting { stored: String, configured: String },
     #[error(
-        "copies cannot fall to 1 with no_archive, because the log has been trimmed: one lost \
-         disk would lose saved records"
+        "copies cannot fall to 1 with no_archive, because the log has begun to be trimmed: one \
+         lost disk would lose saved records; restore the earlier value"
     )]
     LastCopy,
     #[error(

@@ -18,7 +18,7 @@ const CAPACITY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) async fn run_maintenance(handle: &LogHandle) -> io::Error {
     let (mut had_space, mut next_capacity_time) = (true, Instant::now());
     loop {
-        let trim_position = handle.inspect_replica(Replica::get_trim_position);
+        let trim_position = handle.inspect_replica(Replica::get_safe_trim_position);
         // A full log keeps nothing for the metadata, so that it never stops writers.
         let metadata_start = handle.inspect_replica(|replica| {
             let record = replica.get_log().get_state().get_metadata().filter(|_| had_space);

@@ -1,6 +1,7 @@
 //! The leader's placement driver: it turns workers' reports into the planner's input, proposes the
 //! planner's maps, and measures redundancy. Its timers restart with each term.
 
+mod blocked_servers;
 mod stalled_workers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,20 +10,21 @@ use std::time::{Duration, Instant};
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_log::{ChangeSubject, EncodedShardMap, Request};
+use surgepage_log::{ChangeSubject, CoreStatus, EncodedShardMap, Request};
 use surgepage_placement::{PlannerInput, plan_next_map};
 use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
 use surgepage_protocol::control::change_version::ChangeVersion;
-use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::overrides::Override;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServerId, ServiceError, Term, WorkerId};
 
+use self::blocked_servers::BlockDetector;
 use self::stalled_workers::StallDetector;
 use crate::LogHandle;
 use crate::reachability::AddressProber;
+use crate::startup::{is_copy_count_unsafe, may_be_trimmed};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -88,6 +90,7 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         tokio::time::sleep(if is_starting { STARTUP_INTERVAL } else { PLANNING_INTERVAL }).await;
         // A follower decodes each map too, so that it is ready to lead.
         let map = handle.load_shard_map().await;
+        let report_time = Instant::now();
         let (status, reports, min_checkpoint) = handle.inspect_replica(|replica| {
             (replica.get_status(), replica.list_reports(), replica.get_min_checkpoint())
         });
@@ -104,11 +107,17 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
             (driver.map, driver.map_time, driver.planned_input) = (map, Instant::now(), None);
         }
         driver.reports = reports.into_iter().map(|entry| (entry.1.worker, entry)).collect();
-        driver.probe_addresses(handle);
+        driver.probe_addresses(handle, report_time);
         let mut stalls = std::mem::take(&mut driver.stalls);
         stalls.record_reports(Instant::now(), status.saved, driver.list_recent_reports());
         driver.stalls = stalls;
-        let input = driver.build_planner_input(handle.get_config(), &status, min_checkpoint);
+        let is_trimmed = handle.inspect_replica(|replica| {
+            may_be_trimmed(handle.get_config(), &handle.0.storage, replica)
+        });
+        let mut input =
+            driver.build_planner_input(handle.get_config(), &status, min_checkpoint, is_trimmed);
+        let timeout = handle.get_config().rereplication_timeout.max(SILENCE_TIMEOUT);
+        input.blocked_servers = driver.blocks.update_servers(Instant::now(), timeout, &input);
         handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
         match find_empty_server_problem(&driver.map, &status) {
             Some(problem) => handle.0.disk_problems.set_problem(problem),
@@ -136,11 +145,11 @@ fn publish_unreachable_servers(handle: &LogHandle, prober: &AddressProber) {
     nodes.extend(servers.map(|(id, cause)| (NodeId::PageServer(id), cause)));
 }
 
-fn is_rebalancing_paused(status: &ReplicaStatus) -> bool {
+fn is_rebalancing_paused(status: &CoreStatus) -> bool {
     status.overrides.iter().any(|entry| entry.setting == Override::PauseRebalancing)
 }
 
-fn find_empty_server_problem(map: &ShardMap, status: &ReplicaStatus) -> Option<Problem> {
+fn find_empty_server_problem(map: &ShardMap, status: &CoreStatus) -> Option<Problem> {
     if !is_rebalancing_paused(status) {
         return None;
     }
@@ -154,6 +163,20 @@ fn find_empty_server_problem(map: &ShardMap, status: &ReplicaStatus) -> Option<P
         server.id
     );
     Some(Problem::new(EMPTY_SERVER_PROBLEM, Impact::Degraded, cause))
+}
+
+/// Returns whether `ids` are most of the servers of `map`. A drained server does not count.
+fn is_majority(ids: &BTreeSet<ServerId>, map: &ShardMap) -> bool {
+    if ids.is_empty() {
+        return false;
+    }
+    let mut drained_ids = BTreeSet::from_iter(
+        map.servers.iter().filter_map(|server| server.is_draining.then_some(server.id)),
+    );
+    for worker in map.shards.iter().flat_map(|copies| &copies.serving) {
+        drained_ids.remove(&worker.server);
+    }
+    2 * ids.difference(&drained_ids).count() > map.servers.len() - drained_ids.len()
 }
 
 fn count_loading_copies(map: &ShardMap) -> usize {
@@ -173,6 +196,7 @@ struct PlacementDriver {
     load_peak: (Instant, u64),
     prober: AddressProber,
     stalls: StallDetector,
+    blocks: BlockDetector,
 }
 
 impl PlacementDriver {
@@ -189,6 +213,7 @@ impl PlacementDriver {
             load_peak: (now, 0),
             prober: AddressProber::default(),
             stalls: StallDetector::default(),
+            blocks: BlockDetector::default(),
         }
     }
 
@@ -197,7 +222,11 @@ impl PlacementDriver {
         report.is_some_and(|(age, _)| *age < SILENCE_TIMEOUT)
     }
 
-    fn probe_addresses(&mut self, handle: &LogHandle) {
+    /// The ages of the reports count from `report_time`.
+    fn probe_addresses(&mut self, handle: &LogHandle, report_time: Instant) {
+        for (worker, (age, _)) in &self.reports {
+            self.prober.record_report(worker.server, report_time - *age);
+        }
         let mut servers: Vec<_> = self.map.servers.iter().collect();
         // Probes of a lost zone must not delay those that its repair waits for.
         servers.sort_by_cached_key(|server| !self.is_reporting(server.id));
@@ -207,7 +236,7 @@ impl PlacementDriver {
 
     /// Lists the servers that report, but do not answer at their address.
     fn list_unreachable_servers(&self) -> impl Iterator<Item = ServerId> {
-        self.prober.list_unreachable_servers().map(|(id, _)| id).filter(|id| self.is_reporting(*id))
+        self.prober.list_misaddressed_servers().filter(|id| self.is_reporting(*id))
     }
 
     fn list_recent_reports(&self) -> impl Iterator<Item = &ReportProgress> {
@@ -234,22 +263,24 @@ impl PlacementDriver {
             })
         };
         let replaced_shards = self.map.shards.iter().filter(|copies| !copies.leaving.is_empty());
-        let workers = replaced_shards.flat_map(|copies| copies.serving.iter().copied());
-        workers.filter(|worker| !is_confirmed(worker)).collect()
+        let workers =
+            replaced_shards.flat_map(|copies| copies.serving.iter().chain(&copies.leaving));
+        workers.copied().filter(|worker| !is_confirmed(worker)).collect()
     }
 
     fn build_planner_input(
         &self,
         config: &ClusterConfig,
-        status: &ReplicaStatus,
+        status: &CoreStatus,
         min_checkpoint: Position,
+        may_be_trimmed: bool,
     ) -> PlannerInput {
         let mut failed_servers: BTreeSet<_> = (self.list_silent_servers())
             .filter_map(|(id, age)| (age >= config.rereplication_timeout).then_some(id))
             .collect();
         // A minority of the servers has no room for all the data. It is also the usual state
         // during a cold start or a network fault. An operator can still drain the others.
-        if 2 * failed_servers.len() > self.map.servers.len() {
+        if is_majority(&failed_servers, &self.map) {
             failed_servers
                 .retain(|id| self.map.find_server(*id).is_some_and(|entry| entry.is_draining));
         }
@@ -279,6 +310,7 @@ impl PlacementDriver {
             deferring_servers: (self.list_recent_reports())
                 .filter_map(|report| report.is_load_deferred.then_some(report.worker.server))
                 .collect(),
+            blocked_servers: BTreeSet::new(),
             loaded_workers: loaded_reports.iter().map(|report| report.worker).collect(),
             ready_workers: ready_reports.map(|report| report.worker).collect(),
             may_drop_copies: self.map_time.elapsed() >= DROP_DELAY,
@@ -287,9 +319,10 @@ impl PlacementDriver {
             has_archive: config.archive.is_some(),
             is_log_complete: config.archive.is_none()
                 && config.is_imported != Some(true)
-                && status.trimmed.max(status.trim_limit) <= config.start_position,
+                && !may_be_trimmed
+                && status.trim_limit <= config.start_position,
             // The previous leader may have trimmed since this replica started.
-            copy_count: (!crate::startup::is_copy_count_unsafe(config, status.trimmed))
+            copy_count: (!is_copy_count_unsafe(config, may_be_trimmed))
                 .then_some(config.copies as usize),
         }
     }

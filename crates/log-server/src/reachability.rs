@@ -27,6 +27,27 @@ struct ProbeState {
     /// The outcome of the last probe.
     result: Option<Result<(), String>>,
     failure_count: u32,
+    /// The end of the last failed probe, until a later report shows that the server was running.
+    failure_time: Option<Instant>,
+    /// How many of the failures such a report has followed.
+    running_failure_count: u32,
+}
+
+impl ProbeState {
+    fn record_result(&mut self, now: Instant, result: Result<(), String>) {
+        if result.is_ok() {
+            (self.failure_count, self.running_failure_count, self.failure_time) = (0, 0, None);
+        } else {
+            (self.failure_count, self.failure_time) = (self.failure_count + 1, Some(now));
+        }
+        (self.result, self.is_running) = (Some(result), false);
+    }
+
+    fn record_report(&mut self, report_time: Instant) {
+        if self.failure_time.take_if(|time| *time < report_time).is_some() {
+            self.running_failure_count += 1;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -44,8 +65,7 @@ impl AddressProber {
             if let Some(state) = self.states.get_mut(&id)
                 && state.start_time == Some(start_time)
             {
-                state.failure_count = if result.is_ok() { 0 } else { state.failure_count + 1 };
-                (state.result, state.is_running) = (Some(result), false);
+                state.record_result(Instant::now(), result);
             }
         }
         let (now, mut previous_states) = (Instant::now(), std::mem::take(&mut self.states));
@@ -70,6 +90,20 @@ impl AddressProber {
         }
     }
 
+    /// Records the arrival time of the latest report of the server `id`.
+    pub fn record_report(&mut self, id: ServerId, report_time: Instant) {
+        self.states.entry(id).and_modify(|state| state.record_report(report_time));
+    }
+
+    /// Lists the servers that kept reporting while their probes failed, unlike one that has stopped
+    /// or restarted.
+    pub fn list_misaddressed_servers(&self) -> impl Iterator<Item = ServerId> {
+        let states = self.states.iter();
+        states
+            .filter(|(_, state)| state.running_failure_count >= MAX_FAILURE_COUNT)
+            .map(|(id, _)| *id)
+    }
+
     /// Returns whether the last probe of the server `id` succeeded.
     pub fn is_reachable(&self, id: ServerId) -> bool {
         self.states.get(&id).is_some_and(|state| state.result == Some(Ok(())))
@@ -82,5 +116,29 @@ impl AddressProber {
             (state.failure_count >= MAX_FAILURE_COUNT)
                 .then(|| (*id, format!("page server {id} is not at {}: {error}", state.address)))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn server_is_misaddressed_only_if_it_reports_between_failed_probes() {
+        let (id, start) = (ServerId(0), Instant::now());
+        // The time of the latest report after each failed probe, which end at 1, 2, 3 and 4 s.
+        for (report_millis, is_misaddressed) in [
+            ([900, 900, 900, 900], false),
+            ([900, 900, 900, 4100], false),
+            ([1100, 2100, 3100, 4100], true),
+        ] {
+            let mut prober = AddressProber::default();
+            for (seconds, millis) in (1..).zip(report_millis) {
+                let state = prober.states.entry(id).or_default();
+                state.record_result(start + Duration::from_secs(seconds), Err(String::new()));
+                prober.record_report(id, start + Duration::from_millis(millis));
+            }
+            assert_eq!(prober.list_misaddressed_servers().eq([id]), is_misaddressed);
+        }
     }
 }

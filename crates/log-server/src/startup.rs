@@ -121,9 +121,18 @@ pub(crate) async fn open_log(
     Ok((storage, recovered, segment_writer))
 }
 
-/// Returns whether `config` would leave the records up to `trimmed` on a single disk.
-pub(crate) fn is_copy_count_unsafe(config: &ClusterConfig, trimmed: Position) -> bool {
-    config.no_archive && config.copies == 1 && trimmed > config.start_position
+/// Returns whether this replica has trimmed its log, or any replica is allowed to.
+pub(crate) fn may_be_trimmed(
+    config: &ClusterConfig,
+    storage: &LogStorage,
+    replica: &Replica,
+) -> bool {
+    replica.is_trimming_committed() || storage.get_log_start().position > config.start_position
+}
+
+/// Returns whether `config` would leave trimmed records on a single disk.
+pub(crate) fn is_copy_count_unsafe(config: &ClusterConfig, may_be_trimmed: bool) -> bool {
+    config.no_archive && config.copies == 1 && may_be_trimmed
 }
 
 /// Refuses to drop the second copies that trimming has relied on.
@@ -132,7 +141,7 @@ pub(crate) fn check_copy_count(
     storage: &LogStorage,
     replica: &Replica,
 ) -> Result<(), LogServerError> {
-    if is_copy_count_unsafe(config, storage.get_log_start().position)
+    if is_copy_count_unsafe(config, may_be_trimmed(config, storage, replica))
         && let Ok(map) = replica.get_log().get_state().get_shard_map().decode_map()
         && map.shards.iter().map(|copies| copies.serving.len()).min() > Some(1)
     {

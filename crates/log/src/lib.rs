@@ -38,7 +38,7 @@ pub use handover::{HEALTH_PROBE_INTERVAL, HandoverCause, LinkSample, PartitionRe
 pub use local_log::LocalLog;
 pub use output::Output;
 pub use peer_processes::PeerProcesses;
-pub use replica::{LogCreation, Replica, TICK_INTERVAL};
+pub use replica::{CoreStatus, LogCreation, Replica, TICK_INTERVAL};
 pub use request::{ChangeSubject, FailoverRequest, Reply, Request, RequestToken, Response};
 pub use service::OversizedBatch;
 pub use shard_map::EncodedShardMap;

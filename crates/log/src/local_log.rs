@@ -310,6 +310,11 @@ impl LocalLog {
         self.start_segment(true);
     }
 
+    /// Returns whether entries precede the current segment, or did before a trim.
+    pub(crate) fn has_earlier_segments(&self) -> bool {
+        self.segment_start.as_ref().is_some_and(|start| start.previous.index > 0)
+    }
+
     fn start_segment(&mut self, is_base: bool) {
         let snapshot = crate::encode_postcard(&self.state).into();
         let (previous, commit, retained_entries) = (self.get_end(), self.commit, None);

@@ -3,7 +3,7 @@
 //! Ties are broken by a hash of the server's id and copy count. The result is deterministic, and a
 //! worker shares its shards with many others, so that many workers can take over its reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use surgepage_format::mix_bits;
 use surgepage_protocol::shard::{ServerEntry, ShardMap};
@@ -19,6 +19,10 @@ struct ServerLoad {
 }
 
 impl ServerLoad {
+    fn is_in_zones(&self, zones: &[&str]) -> bool {
+        self.entry.zone.as_deref().is_some_and(|zone| zones.contains(&zone))
+    }
+
     fn compute_hash(&self) -> u64 {
         mix_bits(u64::from(self.entry.id.0) << 32 | u64::from(self.copy_count))
     }
@@ -28,6 +32,8 @@ impl ServerLoad {
 pub(super) struct LoadTable {
     servers: Vec<ServerLoad>,
     ranking: BTreeSet<Rank>,
+    /// The zones of all servers of the map, since a draining server's copy still covers its zone.
+    zones: BTreeMap<ServerId, String>,
 }
 
 impl LoadTable {
@@ -37,7 +43,9 @@ impl LoadTable {
             let worker_copy_counts = vec![0; entry.worker_count.into()];
             ServerLoad { entry: entry.clone(), worker_copy_counts, copy_count: 0 }
         });
-        let mut table = Self { servers: servers.collect(), ranking: BTreeSet::new() };
+        let zones = map.servers.iter().filter_map(|entry| Some((entry.id, entry.zone.clone()?)));
+        let mut table =
+            Self { servers: servers.collect(), ranking: BTreeSet::new(), zones: zones.collect() };
         table.ranking = (0..table.servers.len()).map(|index| table.compute_rank(index)).collect();
         table
     }
@@ -72,17 +80,14 @@ impl LoadTable {
         other_copies: &[WorkerId],
         is_eligible: impl Fn(ServerId) -> bool,
     ) -> Option<WorkerId> {
-        let used_zones: Vec<&str> =
-            other_copies.iter().filter_map(|copy| self.get_zone(copy.server)).collect();
+        let used_zones = self.list_zones(other_copies);
         let mut candidates = self
             .ranking
             .iter()
             .map(|&(_, _, index)| &self.servers[index])
             .filter(|server| is_eligible(server.entry.id))
             .filter(|server| other_copies.iter().all(|copy| copy.server != server.entry.id));
-        let is_in_unused_zone = |server: &&ServerLoad| {
-            server.entry.zone.as_deref().is_none_or(|zone| !used_zones.contains(&zone))
-        };
+        let is_in_unused_zone = |server: &&ServerLoad| !server.is_in_zones(&used_zones);
         let server = candidates.clone().find(is_in_unused_zone).or_else(|| candidates.next())?;
         let workers = (0..).zip(&server.worker_copy_counts);
         let (index, _) = workers.min_by_key(|&(index, &count)| {
@@ -108,6 +113,16 @@ impl LoadTable {
         zone.is_some() && other_copies.iter().any(|copy| self.get_zone(copy.server) == zone)
     }
 
+    /// Returns whether a server of the table, even an excluded target, holds none of `other_copies`
+    /// and is in none of their zones.
+    pub fn has_server_in_unused_zone(&self, other_copies: &[WorkerId]) -> bool {
+        let used_zones = self.list_zones(other_copies);
+        self.servers.iter().any(|server| {
+            !server.is_in_zones(&used_zones)
+                && other_copies.iter().all(|copy| copy.server != server.entry.id)
+        })
+    }
+
     /// Returns the most loaded worker that passes `is_candidate`, on the most loaded such server.
     pub fn find_most_loaded(&self, is_candidate: impl Fn(WorkerId) -> bool) -> Option<WorkerId> {
         self.ranking.iter().rev().find_map(|&(_, _, server_index)| {
@@ -127,7 +142,11 @@ impl LoadTable {
     }
 
     fn get_zone(&self, id: ServerId) -> Option<&str> {
-        self.servers[self.find_index(id)?].entry.zone.as_deref()
+        self.zones.get(&id).map(String::as_str)
+    }
+
+    fn list_zones(&self, copies: &[WorkerId]) -> Vec<&str> {
+        copies.iter().filter_map(|copy| self.get_zone(copy.server)).collect()
     }
 
     fn find_index(&self, id: ServerId) -> Option<usize> {

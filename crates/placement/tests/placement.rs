@@ -301,8 +301,8 @@ fn repair_proceeds_when_every_serving_copy_fails_before_the_replaced_one_is_drop
 #[test]
 fn unreachable_shard_keeps_its_replaced_copy_and_delays_no_other_drop() {
     let build_worker = |id| WorkerId { server: ServerId(id), index: 0 };
-    let mut map = build_map(&[1; 4], 0);
-    for (copies, serving_ids) in map.shards.iter_mut().zip([[0, 1], [0, 3]]) {
+    let mut map = build_map(&[1; 5], 0);
+    for (copies, serving_ids) in map.shards.iter_mut().zip([[0, 1], [0, 3], [3, 4]]) {
         copies.serving = serving_ids.map(build_worker).into();
         copies.leaving = vec![build_worker(2)];
     }
@@ -311,6 +311,13 @@ fn unreachable_shard_keeps_its_replaced_copy_and_delays_no_other_drop() {
         may_rebalance: false,
         ..build_input(&[])
     };
+    map = plan_next_map(&map, &input).unwrap();
+    assert_eq!(map.shards[0].leaving, [build_worker(2)]);
+    assert_eq!(map.shards[1].leaving, [build_worker(2)]);
+    assert_eq!(map.shards[2].leaving, []);
+
+    // A replaced copy that does not answer is worth less than a single serving one.
+    let input = PlannerInput { unverified_servers: [0, 1, 2].map(ServerId).into(), ..input };
     map = plan_next_map(&map, &input).unwrap();
     assert_eq!(map.shards[0].leaving, [build_worker(2)]);
     assert_eq!(map.shards[1].leaving, []);
@@ -329,5 +336,33 @@ fn deferred_repair_moves_to_a_replacement_server() {
     let targets = Vec::from_iter(map.shards.iter().flat_map(|copies| &copies.loading));
     assert_eq!(targets.len(), map.shards.len() / 2);
     assert!(targets.iter().all(|worker| worker.server == ServerId(4)));
+    assert_eq!(plan_next_map(&map, &input), None);
+}
+
+#[test]
+fn new_server_gets_no_shard_until_it_answers() {
+    let mut map = build_map(&[1; 3], 0);
+    apply_change(&mut map, ChangeServers::Add((&build_server(3, 1, 0)).into()));
+    for failed_ids in [&[][..], &[0]] {
+        let unverified_servers = failed_ids.iter().chain(&[3]).copied().map(ServerId).collect();
+        let input = PlannerInput { unverified_servers, ..build_input(failed_ids) };
+        let next_map = plan_next_map(&map, &input).unwrap_or_else(|| map.clone());
+        assert_eq!(next_map.count_shards(ServerId(3)), 0);
+    }
+}
+
+#[test]
+fn move_whose_only_source_fails_turns_to_a_server_that_can_replay_the_log() {
+    let page_servers = (0..2).map(|id| build_server(id, 1, 0)).collect();
+    let config = ClusterConfig { page_servers, copies: 1, ..ClusterConfig::default() };
+    let mut map = surgepage_placement::build_initial_map(&config);
+    map.servers[0].is_draining = true;
+    map = plan_next_map(&map, &build_input(&[])).unwrap();
+    let input = PlannerInput { has_archive: false, is_log_complete: true, ..build_input(&[0]) };
+    assert_eq!(plan_next_map(&map, &input), None);
+
+    apply_change(&mut map, ChangeServers::Add((&build_server(2, 1, 0)).into()));
+    map = plan_next_map(&map, &input).unwrap();
+    assert_eq!([0, 1, 2].map(|id| map.count_shards(ServerId(id))), [map.shards.len() / 2; 3]);
     assert_eq!(plan_next_map(&map, &input), None);
 }

@@ -6,9 +6,8 @@ use surgepage_archive::{Archive, ArchiveError, LogChecksums, SegmentBuilder, Sto
 use surgepage_format::Position;
 use surgepage_log::entry::Entry;
 use surgepage_log::storage::{ReadError, ReadStart};
-use surgepage_log::{ArchiveEvent, LogCreation, OTHER_OWNER_CAUSE, Replica};
+use surgepage_log::{ArchiveEvent, CoreStatus, LogCreation, OTHER_OWNER_CAUSE, Replica};
 use surgepage_protocol::Epoch;
-use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use tokio::time::sleep;
 
@@ -75,7 +74,9 @@ impl<'a> OwnedArchive<'a> {
         report_event(handle, ArchiveEvent::End(last_end));
         report_event(handle, ArchiveEvent::Owner(archive.read_owner_epoch().await?));
         // A replica that is catching up may not know the owner's epoch yet.
-        while get_lineage(handle).get_epoch() == ANY_EPOCH || !may_use_log(&handle.get_status()) {
+        while get_lineage(handle).get_epoch() == ANY_EPOCH
+            || !may_use_log(&handle.inspect_replica(Replica::get_status))
+        {
             wait_for_log(handle).await;
         }
         let epoch = get_lineage(handle).get_epoch();
@@ -289,7 +290,7 @@ async fn wait_for_log(handle: &LogHandle) {
 
 /// A recovering replica waits until it has caught up, unless it first needs the space that
 /// archiving frees. What it knows to be saved is saved either way.
-fn may_use_log(status: &ReplicaStatus) -> bool {
+fn may_use_log(status: &CoreStatus) -> bool {
     !status.is_recovering || status.is_disk_full
 }
 

@@ -81,7 +81,7 @@ impl StallDetector {
             servers.extend(stalled_workers.map(|(worker, _)| worker.server));
         }
         // As with silent servers, a minority has no room for all the data.
-        if 2 * servers.len() > map.servers.len() {
+        if super::is_majority(&servers, map) {
             servers.clear();
         }
         &servers | &drained_servers

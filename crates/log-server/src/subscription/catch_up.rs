@@ -129,7 +129,7 @@ impl CatchUp {
 }
 
 fn get_trimmed_position(handle: &LogHandle) -> Position {
-    handle.inspect_replica(|replica| replica.get_status().trimmed)
+    handle.0.storage.get_log_start().position
 }
 
 fn form_cohorts(mut subscribers: Subscribers, trimmed: Position) -> Vec<Subscribers> {

@@ -6,13 +6,15 @@ mod epochs;
 mod gate;
 mod health;
 mod log_creation;
+mod status;
+mod trimming;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use surgepage_config::ClusterConfig;
 use surgepage_format::{Position, RecordFormat};
-use surgepage_protocol::control::log::{AttestDisks, DiskTrust, LeaderStatistics, ReplicaStatus};
+use surgepage_protocol::control::log::{AttestDisks, DiskTrust, LeaderStatistics};
 use surgepage_protocol::control::problem::{Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::lineage::{Lineage, Origin};
@@ -20,6 +22,7 @@ use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{Epoch, ProtocolVersion, ReplicaId, ServiceError};
 
 pub use self::log_creation::LogCreation;
+pub use self::status::CoreStatus;
 use crate::consensus::Consensus;
 use crate::entry::Entry;
 use crate::gate::Gate;
@@ -340,18 +343,6 @@ impl Replica {
         self.is_current() && self.get_log().get_commit().term == self.consensus.get_vote().term
     }
 
-    /// Returns the argument for [`crate::storage::LogStorage::trim_segments`].
-    pub fn get_trim_position(&self) -> Position {
-        match (&self.config.archive, self.consensus.has_space) {
-            (None, _) => {
-                let annotations = self.get_log().get_state().get_annotations();
-                self.consensus.trim_position.max(annotations.trim_position)
-            }
-            (Some(_), true) => self.consensus.trim_position.min(self.archived),
-            (Some(_), false) => self.archived,
-        }
-    }
-
     /// Returns the lowest checkpoint from which a worker is certain to catch up after a restart.
     ///
     /// The trim position falls for a copy that loads, but a replica may still act on an earlier one.
@@ -375,41 +366,6 @@ impl Replica {
     pub fn set_batch_index_bytes(&mut self, batch: &OversizedBatch, index_bytes: Option<u64>) {
         if let Some(service) = &mut self.service {
             service.set_batch_index_bytes(batch, index_bytes);
-        }
-    }
-
-    /// Returns the status, without the fields about the disk and the process.
-    pub fn get_status(&self) -> ReplicaStatus {
-        let (vote, log) = (self.get_log().get_durable_vote(), self.get_log());
-        let (pushback, pushback_time) =
-            self.service.as_ref().map(LeaderService::get_pushback).unwrap_or_default();
-        ReplicaStatus {
-            id: self.consensus.id,
-            cluster_version: self.get_cluster_version(),
-            leader: self.consensus.get_leader(),
-            is_recovering: self.get_disk_trust() != DiskTrust::Proven,
-            disk_trust: self.get_disk_trust(),
-            is_current: self.is_current(),
-            term: vote.term,
-            last_term: log.get_end().term,
-            last_index: log.get_end().index,
-            log_end: log.get_end().position,
-            saved: log.get_commit().position,
-            trim_limit: self.get_trim_position(),
-            has_started_empty: log.get_state().get_annotations().has_started_empty,
-            horizon: log.get_state().horizon,
-            pushback,
-            overrides: self
-                .service
-                .iter()
-                .flat_map(|service| service.list_overrides(self.consensus.get_time()))
-                .collect(),
-            pushback_seconds: (self.earlier_pushback_time + pushback_time).as_secs_f64(),
-            handover_count: self.handover_count,
-            is_disk_full: !self.consensus.has_space,
-            incarnation: Some(self.consensus.incarnation),
-            problems: self.list_problems(),
-            ..ReplicaStatus::default()
         }
     }
 

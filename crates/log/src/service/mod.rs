@@ -24,6 +24,7 @@ mod sessions;
 mod slow_requests;
 #[cfg(test)]
 mod tests;
+mod trimming;
 mod warnings;
 mod writer_shares;
 
@@ -69,9 +70,6 @@ const RETENTION_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The applied position is replicated each time it advances by this part of `max_apply_lag`.
 const APPLIED_STEPS_PER_BOUND: u64 = 32;
-
-/// The trim position is replicated each time it advances by this part of a segment.
-const TRIM_STEPS_PER_SEGMENT: u64 = 32;
 
 /// The bound on replies that await a commit.
 const MAX_WAITING_REPLIES: usize = 1 << 18;
@@ -414,42 +412,10 @@ impl LeaderService {
                 &mut self.proposer,
             );
             self.update_trim_position(consensus);
-            self.replicate_trim_position(consensus.trim_position);
+            self.replicate_trim_position(consensus);
         } else if now >= self.next_retention_time && !consensus.has_quorum_with_space() {
             self.next_retention_time = now + RETENTION_INTERVAL;
             self.trim_before_first_commit(consensus);
-        }
-    }
-
-    fn update_trim_position(&mut self, consensus: &mut Consensus) {
-        let has_archive = self.config.archive.is_some();
-        let position = self.reports.compute_trim_position(consensus.get_time(), has_archive);
-        // A load can replay the log only if nothing may be trimmed, and this position frees nothing,
-        // unless the headers of small batches have filled the log.
-        let may_replay = !has_archive
-            && consensus.has_quorum_with_space()
-            && !self.reports.loading_workers.is_empty()
-            && self.is_in_first_segment(position);
-        consensus.trim_position = if may_replay { Position(0) } else { position };
-        let trim_position = consensus.trim_position.min(self.proposer.get_log_end());
-        self.max_trim_position = self.max_trim_position.max(trim_position);
-    }
-
-    fn is_in_first_segment(&self, position: Position) -> bool {
-        position.bytes_since(self.config.start_position) < self.segment_bytes
-    }
-
-    /// Lets a replica that is down trim as far as the others, even if no later leader hears from
-    /// every worker. With an archive, it can compare that with its log instead.
-    fn replicate_trim_position(&mut self, position: Position) {
-        let position = position.min(self.proposer.get_log_end());
-        let replicated = self.proposer.state.get_annotations().trim_position;
-        if self.config.archive.is_none()
-            && !self.is_in_first_segment(position)
-            && position.bytes_since(replicated) > self.segment_bytes / TRIM_STEPS_PER_SEGMENT
-        {
-            let annotation = Annotation::TrimPosition(position);
-            self.proposer.propose_control(ControlCommand::Annotate(annotation));
         }
     }
 
@@ -529,6 +495,7 @@ impl LeaderService {
                  {current_version} with {current_count}"
             )));
         }
+        self.check_second_copies(&map)?;
         self.propose_command(ControlCommand::SetShardMap(map))
     }
 
@@ -572,6 +539,12 @@ impl LeaderService {
         reply.overrides = consensus.log.get_state().get_overrides();
         reply.cluster_version = consensus.log.get_state().get_cluster_version();
         (reply.horizon, reply.epoch) = (consensus.log.get_state().horizon, self.epoch);
+        if report.scarce_resource.is_some()
+            && self.admission.limiter.list_excluded_workers().any(|entry| entry.0 == worker)
+        {
+            // It slows no writer, so its shortage ends no lease.
+            report.scarce_resource = None;
+        }
         if self.reports.add_report(now, report) {
             // Leases must end before the shortage grows into pushback.
             self.next_retention_time = now;

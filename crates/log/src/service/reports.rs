@@ -111,11 +111,13 @@ impl WorkerReports {
         self.topology.get_workers().iter().map(get_position).min().flatten().unwrap_or_default()
     }
 
-    /// Returns a worker that is about to throttle writers for a resource that history occupies.
+    /// Returns a worker that is about to throttle writers for a resource that history occupies. One
+    /// that serves no shard limits no writer.
     pub fn find_shortage(&self, now: Duration) -> Option<(WorkerId, Resource)> {
         let mut reports = self
             .short_workers
             .iter()
+            .filter(|worker| self.topology.get_workers().binary_search(worker).is_ok())
             .filter_map(|worker| self.latest.get(worker))
             .filter(|(time, _)| now - *time < MAX_SHORTAGE_REPORT_AGE);
         reports.find_map(|(_, report)| Some((report.worker, report.scarce_resource?)))

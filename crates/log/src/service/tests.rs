@@ -8,6 +8,7 @@ mod lost_log;
 mod metadata;
 mod oversized_batches;
 mod sessions;
+mod trimming;
 
 use std::ops::Range;
 

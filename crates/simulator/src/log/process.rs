@@ -59,7 +59,7 @@ impl Process {
                 if let Some(cause) = self.replica.handle_tick() {
                     world.count_occurrence(get_counter_name(cause));
                 }
-                self.storage.trim_segments(self.replica.get_trim_position())?;
+                self.storage.trim_segments(self.replica.get_safe_trim_position())?;
                 self.replica.set_has_space(self.storage.reserve_space()?);
             }
             ReplicaEvent::Write => {

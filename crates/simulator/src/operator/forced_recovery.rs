@@ -40,7 +40,8 @@ pub enum ForcedRecovery {
 /// Returns the plan of `log force-recover` for all `replicas` of a log.
 pub fn build_recovery_plan<'a>(replicas: impl IntoIterator<Item = &'a Replica>) -> RecoveryPlan {
     let read_log = |replica: &Replica| ReplicaLog {
-        status: replica.get_status(),
+        // The plan does not depend on the start of a log.
+        status: replica.get_status().into_replica_status(Default::default()),
         lineage: replica.compute_end_lineage(),
     };
     RecoveryPlan::new(replicas.into_iter().map(read_log).collect())

@@ -171,8 +171,7 @@ impl CallRunner {
                 self.last_saved = commit.position;
                 let trimmed = leader.storage.get_log_start().position;
                 CallReply::LeaderStatus(Box::new(ReplicaStatus {
-                    trimmed,
-                    ..leader.replica.get_status()
+                    ..leader.replica.get_status().into_replica_status(trimmed)
                 }))
             }
             Call::ListPages { .. } => {
@@ -206,7 +205,10 @@ impl CallRunner {
             Call::FindArchiveRange | Call::FindRestorableRange => {
                 CallReply::ArchiveRange(Position(0)..=environment.log.archived)
             }
-            Call::StartReconstruction { range, .. } if *range.end() > environment.log.archived => {
+            Call::StartReconstruction { range, .. }
+                if !environment.world.config.no_archive
+                    && *range.end() > environment.log.archived =>
+            {
                 return None;
             }
             Call::StartReconstruction { range, .. } => {

@@ -122,10 +122,14 @@ impl Process {
             Duration::from_millis(environment.world.random.u64(..MAX_POLL_INTERVAL_MILLIS));
         self.next_poll_time = environment.world.now + interval;
         for index in 0..environment.replicas.len() {
-            let class = (environment.reach_replica(self.address, index))
-                .map_or(SourceClass::Unreachable, |replica| {
-                    SourceClass::from_status(&replica.get_status())
-                });
+            let class = (environment.reach_replica(self.address, index)).map_or(
+                SourceClass::Unreachable,
+                |replica| {
+                    SourceClass::from_status(
+                        &replica.get_status().into_replica_status(Default::default()),
+                    )
+                },
+            );
             self.worker.handle_replica_class(ReplicaId(index as u32), class);
         }
         let stored_map = &mut self.files.borrow_mut().shard_map;

@@ -161,8 +161,10 @@ fn shard_map_that_the_log_lacks_allows_a_forced_recovery() {
     for (shard_map_version, expected) in [(1, false), (2, true)] {
         let report = ReportProgress { shard_map_version, ..create_report(&replica) };
         call_leader(&mut replica, Request::ReportProgress(report)).unwrap();
-        let log =
-            ReplicaLog { status: replica.get_status(), lineage: replica.compute_end_lineage() };
+        let log = ReplicaLog {
+            status: replica.get_status().into_replica_status(Position(0)),
+            lineage: replica.compute_end_lineage(),
+        };
         assert_eq!(RecoveryPlan::new(vec![log]).is_needed(), expected);
     }
 }

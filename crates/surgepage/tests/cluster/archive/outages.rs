@@ -8,6 +8,7 @@ use surgepage_archive::Archive;
 use surgepage_client::{Client, PAGE_SIZE, PageId, Position};
 use surgepage_config::ArchiveConfig;
 use surgepage_local_cluster::ClusterLayout;
+use surgepage_protocol::control::log::ReplicaStatus;
 
 use super::{
     PAGE_SERVERS, assert_restore_matches, list_replicas, shorten_intervals, start_with_history,
@@ -155,10 +156,14 @@ async fn subscriber_of_a_hanging_archive_gets_heartbeats_and_holds_up_no_other()
     }
     let start = history.end;
     history.append_records(&writer, 6 << 20).await;
-    let mut subscription = client.subscribe(start);
-    tokio::select! {
-        () = async { loop { drop(blocked.read_range().await) } } => {}
-        () = async { while subscription.read_batch().await.unwrap().end < history.end {} } => {}
+    // The second subscriber is too far behind to join the live log.
+    for start in [start, list_replicas(&client).await[0].trimmed] {
+        let mut subscription = client.subscribe(start);
+        tokio::select! {
+            () = async { loop { drop(blocked.read_range().await) } } => {}
+            () = async { while subscription.read_batch().await.unwrap().end < history.end {} } => {}
+            () = tokio::time::sleep(TIMEOUT) => panic!("the subscriber from {start} is blocked"),
+        }
     }
 }
 
@@ -299,4 +304,48 @@ async fn failed_snapshot_deletes_its_packs() {
     .await;
     cluster.kill(cluster.list_nodes()[0]);
     wait_until("the pack is deleted", async || (!path.exists()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn creation_of_an_archive_returns_once_it_has_the_log_of_a_single_replica() {
+    let (mut cluster, mut history) = start_with_history(50_000).await;
+    let (client, lagging_replica) = (cluster.connect(), cluster.list_nodes()[2]);
+    let archive_config = cluster.get_config().archive.clone();
+    // A replica that finds no archive trims nothing.
+    cluster.stop(lagging_replica).await.unwrap();
+    cluster.update_config(|config| config.archive.as_mut().unwrap().url += "-missing").unwrap();
+    cluster.start(lagging_replica).unwrap();
+    let wait_until_current = async || {
+        wait_until("every replica is current", async || {
+            let replicas = list_replicas(&client).await;
+            let is_current = |status: &&_| {
+                matches!(status, ReplicaStatus { is_current: true, is_recovering: false, .. })
+            };
+            (replicas.iter().filter(is_current).count() == 3).then_some(replicas)
+        })
+        .await
+    };
+    wait_until_current().await;
+    cluster.update_config(|config| config.archive = archive_config).unwrap();
+    let writer = client.open_writer().await.unwrap();
+    wait_until("replicas 0 and 1 have trimmed", async || {
+        history.append_records(&writer, 4 << 20).await;
+        wait_until_current().await[..2].iter().all(|status| status.trimmed.0 > 0).then_some(())
+    })
+    .await;
+    cluster.kill(PAGE_SERVERS[1]);
+    let directory = cluster.directory.path();
+    fs::rename(directory.join("archive"), directory.join("lost")).unwrap();
+    cluster.stop(lagging_replica).await.unwrap();
+    cluster.start(lagging_replica).unwrap();
+    let replicas = wait_until_current().await;
+
+    cluster.run_command(&["archive", "create"]).expect_success();
+    cluster.wipe(lagging_replica).unwrap();
+    let archive = Archive::open(cluster.get_config()).await.unwrap();
+    let majority_start = replicas[0].trimmed.min(replicas[1].trimmed);
+    assert!(archive.find_last_segment_end().await.unwrap() >= majority_start);
+    cluster.start(lagging_replica).unwrap();
+    history.append_records(&writer, 50_000).await;
+    wait_until_archived(&client, history.end).await;
 }

@@ -1,0 +1,20 @@
+# The log orders trimming and the loss of second copies
+
+## Problem
+
+Under `no_archive`, a trimmed log and a single copy must never meet. The guards compared `copies` with what one replica had trimmed. But another replica may have trimmed more, and each may still carry out an earlier limit.
+
+## Decision
+
+Both steps are entries of the log, and the leader proposes at most one of the two.
+
+- A replica trims only after a committed trim position. The leader proposes the first when its log has a second segment, or lacks space, and only while its newest map has two copies of each shard.
+- After that entry, the leader refuses a map that gives up a second copy, and a replica refuses to start with `copies = 1`.
+- A replica whose disk is full trims without the entry, since it may have no room for it. If a quorum is full, the leader proposes the entry with its first trim position. Otherwise the others keep the log.
+
+The entry is the trim position that release 0.3.0 already replicates, so no format changes. The core's status type has no `trimmed`: two callers had read its default of 0.
+
+## Rejected
+
+- **Treating any trim limit as a trim.** The limit follows the first checkpoint, so `copies` could never fall.
+- **Withdrawing the limit.** That needs an answer from every replica, including one that is down.
