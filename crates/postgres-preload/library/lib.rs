@@ -100,6 +100,7 @@ mod subscriptions;
 mod subtransactions;
 mod sweeper;
 mod takeover_repair;
+mod transaction_parents;
 mod unlogged;
 mod vacuum_repair;
 mod visibility_map;

@@ -11,6 +11,8 @@ use std::ffi::c_int;
 use std::slice;
 use std::sync::Mutex;
 
+use crate::transaction_parents::set_parent;
+
 const TRANSACTION_MANAGER: u8 = 1;
 const FIRST_NORMAL_XID: u32 = 3;
 
@@ -61,7 +63,6 @@ unsafe extern "C" {
     fn StandbyRecoverPreparedTransactions();
     fn ProcArrayApplyRecoveryInfo(running: &RunningTransactions);
     safe fn SubTransGetParent(xid: u32) -> u32;
-    safe fn SubTransSetParent(xid: u32, parent: u32);
     safe fn TransactionIdGetStatus(xid: u32, lsn: &mut u64) -> c_int;
 }
 
@@ -90,7 +91,7 @@ impl UnknownParents {
         let oldest = self.transactions.front().copied();
         self.subtransactions.retain(|&xid| {
             let parent = oldest.filter(|&oldest| precedes(oldest, xid));
-            SubTransSetParent(xid, parent.unwrap_or(0));
+            set_parent(xid, parent.unwrap_or(0));
             parent.is_some()
         });
     }
@@ -202,7 +203,7 @@ pub unsafe fn record_transaction_end((manager, info): (u8, u8), xid: u32, main_d
         for index in 0..parsed.subtransaction_count as usize {
             let child = parsed.subtransactions.add(index).read();
             if state.subtransactions.remove(&child) {
-                SubTransSetParent(child, xid);
+                set_parent(child, xid);
             }
         }
         if info & 0x70 != PREPARE {
