@@ -42,3 +42,5 @@ publishes a snapshot only after that checkpoint's line, and recovery from the sn
 first case leaves 226 of 1,000 rows.
 
 **Cost.** One lightweight lock for each extension, and a journal line if two growing files share an entry. Neither was measured.
+
+The other half was [fixed later](bug-cut-relation-file-is-used.md).
