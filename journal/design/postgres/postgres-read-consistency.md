@@ -24,10 +24,11 @@ make it stale. The agent makes one call at a time for all sessions, and uses onl
 | **`recv` on the client's socket** | Chosen. It precedes everything that a message causes. |
 
 - An error inside `recv` would lose the protocol's state. So a failed wait is recorded, and the hooks that guard a primary's lease raise it.
+  It also [replaces any earlier error](../../bugs/postgres/bug-pgrows-latest-stale-catalog-error.md), and a statement without a wait fails.
 - TLS and large messages take several calls. `FIONREAD` before the wait counts the bytes that the wait also covers.
 - `SET ...; SELECT ...` arrives in one message, so the setting's assign hook waits too.
 - A transaction's own lock can block the replay that it waits for. With only a timeout, its `COMMIT` after an `ALTER TABLE` on the primary
   stopped the node's replay for 30 s, and the session was then terminated. The wait now reads the lock table after 20 ms, 40 ms and so on;
   `pg_blocking_pids` failed, because it does not find the startup process. `COMMIT` and `ROLLBACK` then run, and any other statement fails with 40001.
-- A conflict with a snapshot or a buffer pin is in no lock queue, and PostgreSQL does not export its flag. So the redo hook publishes the horizon for which it waits,
-  and the session compares its own xmin. For a pin, `HoldingBufferPinThatDelaysRecovery` is exported. Both fail with 40001 as well.
+- A conflict with a snapshot or a buffer pin is in no lock queue, and PostgreSQL does not export its flag. So the startup process [publishes the transactions](../../bugs/postgres/bug-pgrows-latest-read-committed-deadlock.md)
+  for which it waits. For a pin, `HoldingBufferPinThatDelaysRecovery` is exported. Both fail with 40001 as well.

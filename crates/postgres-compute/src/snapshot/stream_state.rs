@@ -117,8 +117,9 @@ impl MetadataStore {
             && self.find_last_primary().await?.is_none()
             && self.load_manifest::<StreamState>(OBJECT_NAME).await?.is_none()
             && self.load_snapshot(log_end).await.map(|snapshot| {
-                // Only a restore or a branch has this file.
+                // Only a restore or a branch has the last file.
                 snapshot.shutdown.is_none()
+                    && !self.is_compute_snapshot(&snapshot)
                     && !snapshot.user_files.contains_key(INHERITED_SUBSCRIPTIONS_PATH)
             })?)
     }
