@@ -1,12 +1,10 @@
 //! A statement returns the primary's result, 40001 or 57014, and its wait never stops replay.
 
-use std::thread;
-
 use anyhow::Result;
 use surgepage_postgres_process::Endpoint;
 
 use super::connection::PipelinedConnection;
-use crate::harness::{Session, TestDatabase, wait_until_true};
+use crate::harness::{Session, TestDatabase, wait_until, wait_until_true};
 
 const LATEST: &str = "-csurgepage.read_consistency=latest";
 const ISOLATION_LEVELS: [&str; 2] = ["read committed", "repeatable read"];
@@ -74,10 +72,13 @@ fn failed_wait_hides_the_old_catalog_and_the_old_snapshot() -> Result<()> {
         if kind.is_empty() {
             assert_eq!(reader.prepare_query("table t")?, "!57014");
         }
-        // One wait precedes both queries.
+        // One wait precedes these queries. The timeout can also cancel the first two.
         let begin = format!("begin isolation level {level}; savepoint s; select n from t");
-        let results = reader.run_queries(&["set statement_timeout = 0", &begin])?;
-        assert_eq!(results[1], "!57014");
+        wait_until("only the select fails", || {
+            let results = reader.run_queries(&["rollback", "set statement_timeout = 0", &begin])?;
+            assert!(results[2].starts_with('!'), "{results:?}");
+            Ok(results == ["", "", "!57014"])
+        })?;
         node.run_sql("select pg_wal_replay_resume()")?;
         let retry_result = if level == "read committed" { &expected } else { "!40001" };
         for _ in 0..2 {
@@ -124,15 +125,12 @@ fn each_kind_of_conflict_ends_the_wait_of_only_the_conflicting_session() -> Resu
         let mut lock_holder = Session::connect(node)?;
         lock_holder.run_sql("select pg_advisory_lock(1)")?;
         reader.run_query(&begin)?;
-        thread::scope(|scope| {
-            let statement = scope.spawn(|| reader.run_query("select pg_advisory_xact_lock(1)"));
-            wait_until_true(node, "select count(*) = 1 from pg_locks where not granted")?;
-            primary
-                .run_sql("update t set n = n + 1; vacuum (truncate off) t; create table v ()")?;
-            wait_for_conflict("RecoveryConflictSnapshot")?;
-            drop(lock_holder);
-            statement.join().unwrap()
-        })?;
+        reader.send_queries(&["select pg_advisory_xact_lock(1)"])?;
+        wait_until_true(node, "select count(*) = 1 from pg_locks where not granted")?;
+        primary.run_sql("update t set n = n + 1; vacuum (truncate off) t; create table v ()")?;
+        wait_for_conflict("RecoveryConflictSnapshot")?;
+        drop(lock_holder);
+        assert_eq!(reader.read_result()?, "");
         assert_eq!(reader.run_query("table t")?, "!40001", "{level}");
         reader.run_query("rollback")?;
 
@@ -159,22 +157,19 @@ fn each_kind_of_conflict_ends_the_wait_of_only_the_conflicting_session() -> Resu
     dropped_reader.run_query("select 1")?;
     pause_replay(node)?;
     primary.run_sql("drop database d")?;
-    thread::scope(|scope| {
-        // A session that has not begun its wait by then ends with the same error.
-        let statement = scope.spawn(|| dropped_reader.run_query("select 1"));
-        node.run_sql("select pg_sleep(0.2), pg_wal_replay_resume()")?;
-        assert_eq!(statement.join().unwrap()?, "!57P04");
-        Ok(())
-    })
+    dropped_reader.send_queries(&["select 1"])?;
+    node.run_sql("select pg_wal_replay_resume()")?;
+    assert_eq!(dropped_reader.read_result()?, "!57P04");
+    Ok(())
 }
 
 #[test]
 fn wait_counts_toward_no_idle_timeout() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let primary = database.start_node(&[])?;
-    let node = database.start_node(&["--read-node", "-crecovery_min_apply_delay=2s"])?;
+    let node = database.start_node(&["--read-node", "-crecovery_min_apply_delay=5s"])?;
     primary.endpoint.run_sql("create table t as select 7")?;
-    let options = format!("{LATEST} -cidle_session_timeout=500ms");
+    let options = format!("{LATEST} -cidle_session_timeout=2s");
     let mut reader = PipelinedConnection::open(&node.endpoint, &["options", &options])?;
     assert_eq!(reader.run_query("table t")?, "7");
     // The timeout still ends the session afterwards.

@@ -26,9 +26,13 @@ impl PipelinedConnection {
 
     /// Returns for each of `queries` the first column of its last row, or `!` and a SQLSTATE.
     pub fn run_queries(&mut self, queries: &[&str]) -> Result<Vec<String>> {
-        let messages = queries.iter().flat_map(|query| encode_message("Q", &format!("{query}\0")));
-        self.send_messages(messages.collect())?;
+        self.send_queries(queries)?;
         queries.iter().map(|_| self.read_result()).collect()
+    }
+
+    pub fn send_queries(&mut self, queries: &[&str]) -> Result<()> {
+        let messages = queries.iter().flat_map(|query| encode_message("Q", &format!("{query}\0")));
+        self.send_messages(messages.collect())
     }
 
     pub fn run_query(&mut self, query: &str) -> Result<String> {
@@ -52,7 +56,7 @@ impl PipelinedConnection {
     }
 
     /// Reads up to the next `ReadyForQuery`, or to the end of the connection after an error.
-    fn read_result(&mut self) -> Result<String> {
+    pub fn read_result(&mut self) -> Result<String> {
         let mut result = String::new();
         loop {
             let mut header = [0; 5];
