@@ -38,7 +38,7 @@ pub(crate) struct LogService {
     pub knowledge: Arc<LogKnowledge>,
     /// Asks for an early poll of the replicas' addresses.
     pub call_failed: Notify,
-    partition_detector: PartitionDetector,
+    pub partition_detector: PartitionDetector,
 }
 
 impl LogService {
@@ -171,6 +171,9 @@ impl LogService {
                     () = self.wait_for_other_leader(index, caller) => None,
                 };
                 let Some(result) = result else { continue };
+                if matches!(result, Ok(_) | Err(ClientError::Service(_))) {
+                    self.partition_detector.handle_reply(index);
+                }
                 match result {
                     Err(ClientError::Service(ServiceError::OutdatedVersion {
                         current_version,

@@ -2,17 +2,19 @@
 //! it does not, as for a single client, a writer changes its route.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::select_all;
 use surgepage_protocol::control::ControlRequest;
+use surgepage_protocol::control::failover::{
+    GetLastFence, ListNodes, NodeReport, ReadNodeReport, Switchover,
+};
 use surgepage_protocol::control::holders::{CancelOpenWriter, RenewWriter};
 use surgepage_protocol::control::leader_health::{ReportWorkerPartition, ReportWriterPartition};
 use surgepage_protocol::control::log::{
-    AcquireLease, CloseWriter, GetReplicaStatus, GetSavedPosition, GetShardMapVersion, OpenWriter,
-    ReleaseLease,
+    AcquireLease, CloseWriter, GetMinimumLeaseTag, GetReplicaStatus, GetSavedPosition,
+    GetShardMapVersion, OpenWriter, ReleaseLease,
 };
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_transport::Endpoint;
@@ -35,6 +37,10 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
+    fn changes_route(self) -> bool {
+        matches!(self, Self::Writer | Self::Client)
+    }
+
     pub fn from_method(method: &str) -> Self {
         match method {
             OpenWriter::METHOD => Self::Writer,
@@ -42,6 +48,12 @@ impl Caller {
             | RenewWriter::METHOD
             | CloseWriter::METHOD
             | CancelOpenWriter::METHOD
+            | NodeReport::METHOD
+            | ReadNodeReport::METHOD
+            | GetLastFence::METHOD
+            | ListNodes::METHOD
+            | Switchover::METHOD
+            | GetMinimumLeaseTag::METHOD
             | AcquireLease::METHOD
             | ReleaseLease::METHOD => Self::Client,
             ReportProgress::METHOD => Self::Worker,
@@ -57,13 +69,21 @@ pub(crate) struct PartitionDetector {
     /// For each replica, the time and the count of its latest consecutive reports from writers.
     report_runs: Mutex<Vec<(Instant, u32)>>,
     client_id: u64,
-    /// For each replica, the span of its latest unreported run of failed connections.
-    failure_runs: Mutex<Vec<Range<Instant>>>,
+    /// For each replica, the failed connections since its last reply.
+    failure_runs: Mutex<Vec<Option<FailureRun>>>,
+}
+
+/// Consecutive failed connections on one route. A caller tries the other replicas between two of them,
+/// so they can be any time apart.
+#[derive(Clone, Copy)]
+struct FailureRun {
+    start_time: Instant,
+    next_report_time: Instant,
 }
 
 impl PartitionDetector {
     pub fn new(replicas: Vec<Arc<Channel>>) -> Self {
-        let failure_runs = Mutex::new(vec![Instant::now()..Instant::now(); replicas.len()]);
+        let failure_runs = Mutex::new(vec![None; replicas.len()]);
         let report_runs = Mutex::new(vec![(Instant::now(), 0); replicas.len()]);
         let routes = replicas.iter().map(|direct| LeaderRoutes::new(direct, &replicas)).collect();
         Self { replicas, routes, report_runs, client_id: generate_id(), failure_runs }
@@ -78,14 +98,17 @@ impl PartitionDetector {
         }
         loop {
             sleep(REPORT_INTERVAL).await;
-            let channel = match caller {
-                Caller::Writer | Caller::Client => self.routes[leader_index].get_channel(),
-                _ => &self.replicas[leader_index],
+            let channel = match caller.changes_route() {
+                true => self.routes[leader_index].get_channel(),
+                false => &self.replicas[leader_index],
             };
             let send_reports = async {
                 sleep(PROBE_TIMEOUT).await;
                 self.wait_for_other_reply(channel).await;
                 loop {
+                    if caller.changes_route() {
+                        self.count_writer_report(leader_index);
+                    }
                     self.send_report(leader_index, caller);
                     sleep(REPORT_INTERVAL).await;
                 }
@@ -116,15 +139,32 @@ impl PartitionDetector {
         select_all(calls).await;
     }
 
-    /// Reports the leader if connections to it keep failing at once, as behind a firewall's reject.
+    /// Reports the leader if connections to it keep failing at once, as behind a firewall's reject,
+    /// and then changes the route.
     pub fn handle_connection_failure(&self, leader_index: usize, caller: Caller) {
-        let now = Instant::now();
-        let run = &mut self.failure_runs.lock().expect("no holder panics")[leader_index];
-        *run = if now - run.end < REPORT_INTERVAL { run.start } else { now }..now;
-        if now - run.start >= PROBE_TIMEOUT {
-            run.start += REPORT_INTERVAL;
-            self.send_report(leader_index, caller);
+        let (now, routes) = (Instant::now(), &self.routes[leader_index]);
+        let new_run = FailureRun { start_time: now, next_report_time: now + PROBE_TIMEOUT };
+        let mut runs = self.failure_runs.lock().expect("no holder panics");
+        let run = runs[leader_index].get_or_insert(new_run);
+        if now < run.next_report_time {
+            return;
         }
+        run.next_report_time = now + REPORT_INTERVAL;
+        self.send_report(leader_index, caller);
+        // The leader first has time for a handover, which cannot mend the route through a follower.
+        let is_direct = Arc::ptr_eq(routes.get_channel(), &self.replicas[leader_index]);
+        let report_count = if is_direct { routes.get_max_report_count() - 1 } else { 0 };
+        if caller.changes_route()
+            && now - run.start_time >= PROBE_TIMEOUT + REPORT_INTERVAL * report_count
+        {
+            *run = new_run;
+            routes.switch_route();
+        }
+    }
+
+    /// Records that the current route to a replica has given a reply.
+    pub fn handle_reply(&self, replica_index: usize) {
+        self.failure_runs.lock().expect("no holder panics")[replica_index] = None;
     }
 
     /// Reports of concurrent calls count once.
@@ -143,10 +183,8 @@ impl PartitionDetector {
     }
 
     fn send_report(&self, leader_index: usize, caller: Caller) {
-        match caller {
-            Caller::Writer => self.count_writer_report(leader_index),
-            Caller::Client => return self.count_writer_report(leader_index),
-            Caller::Worker | Caller::Other => {}
+        if matches!(caller, Caller::Client | Caller::Other) {
+            return;
         }
         // The probe was only lost, and a handover would restart every writer's upload.
         if self.routes[leader_index].has_advancing_upload() {

@@ -259,7 +259,7 @@ impl Session {
         let mut silence_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
         let mut upload_timer = pin!(sleep(LEADER_CHECK_INTERVAL));
         let mut other_leader = pin!(Fuse::terminated());
-        let mut is_open = true;
+        let (mut is_open, mut has_reply) = (true, false);
         while is_open || !self.window.is_empty() {
             if self.window.needs_rewind() {
                 sleep(self.window.rewind()).await;
@@ -280,6 +280,9 @@ impl Session {
                 biased;
                 frame = reader.read_frame() => {
                     other_leader.set(Fuse::terminated());
+                    if frame.is_ok() && !std::mem::replace(&mut has_reply, true) {
+                        log_service.partition_detector.handle_reply(replica_index);
+                    }
                     (self.silence_timeout, upload) = (MIN_SILENCE_TIMEOUT, UploadMonitor::default());
                     let result = frame.and_then(|frame| self.handle_frame(&frame));
                     result.map_err(|error| target.convert_error(error))?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use surgepage_client::Client;
 use surgepage_local_cluster::NodeId;
+use surgepage_protocol::control::failover::{GetLastFence, NodeReport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -113,4 +114,30 @@ async fn writer_beside_a_follower_reaches_a_distant_leader() {
     for _ in 0..2 {
         timeout(TIMEOUT, writer.append(generate_batch(1))).await.unwrap().unwrap();
     }
+}
+
+/// The followers are so far away that the writer's attempts at the leader are far apart.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn client_whose_connections_the_leader_refuses_uses_a_distant_follower() {
+    let cluster = LogCluster::create(3, |_| {});
+    cluster.start_all_replicas().await;
+    let ([leader, ..], mut config) = (cluster.find_roles().await, cluster.get_config().clone());
+    for replica in &mut config.log_replicas {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (target, id) = (std::mem::replace(&mut replica.address, address), replica.id);
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                if id != leader {
+                    tokio::spawn(forward_with_delay(socket, target.clone(), Arc::new(true.into())));
+                }
+            }
+        });
+    }
+    let create_client = || Client::new(&config).unwrap().with_timeout(TIMEOUT);
+    let writer = create_client().open_writer().await.unwrap();
+    timeout(TIMEOUT, writer.append(generate_batch(1))).await.unwrap().unwrap();
+    // A compute node's reports have a client of their own.
+    create_client().call_leader(&GetLastFence {}).await.unwrap();
+    create_client().call_leader(&NodeReport::default()).await.unwrap();
 }
