@@ -23,6 +23,9 @@ pub enum ComputeError {
     /// A new primary could run beside the stock server from which the database came.
     #[error("{0}")]
     StockServerMayRun(String),
+    /// A read node's replay has stopped, so only a start as the primary can take over.
+    #[error("{0}")]
+    ReplayStalled(String),
     /// The peer of a replication connection sent something unexpected.
     #[error("replication protocol error: {0}")]
     Protocol(String),
@@ -45,6 +48,13 @@ pub enum ComputeError {
     Process(#[from] ProcessError),
     #[error(transparent)]
     Wal(#[from] WalError),
+}
+
+impl ComputeError {
+    /// Returns whether a call to the cluster has failed that may succeed when it is repeated.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Client(error) if error.is_retryable())
+    }
 }
 
 impl From<bytes::TryGetError> for ComputeError {

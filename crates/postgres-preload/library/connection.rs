@@ -31,6 +31,7 @@ unsafe extern "C" fn prepare_connection(port: Opaque, status: c_int) {
     }
     // SAFETY: PostgreSQL passes the process's `Port`.
     unsafe { crate::isolation::check_connection(port) };
+    crate::stalled_clients::install_signal_handler();
     missing_database::explain_connection_failure();
     // SAFETY: the variables are constant after the startup packet.
     if status == STATUS_OK && unsafe { am_walsender && !am_db_walsender } {

@@ -14,6 +14,10 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// The interval while the agent waits for the server to open.
 const START_INTERVAL: Duration = Duration::from_millis(5);
 
+unsafe extern "C" {
+    static mut DefaultXactReadOnly: bool;
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn surgepage_run_heartbeat(_argument: usize) {
     let shared = get_shared_state();
@@ -39,8 +43,16 @@ extern "C" fn surgepage_run_heartbeat(_argument: usize) {
         let retained_start =
             wal_control::find_retained_start(replayed.max(shared.saved_position.load(SeqCst)));
         let read_position = shared.read_position.load(SeqCst);
-        let request =
-            Request::Heartbeat { replayed, phase, redo_start, retained_start, read_position };
+        // SAFETY: only this process's reload of the configuration changes the variable.
+        let is_read_only = unsafe { DefaultXactReadOnly };
+        let request = Request::Heartbeat {
+            replayed,
+            phase,
+            redo_start,
+            retained_start,
+            read_position,
+            is_read_only,
+        };
         match send_request(request, &mut []) {
             Ok(xmin) if phase >= ServerPhase::TakingOver => {
                 reader_xmin::set_reader_xmin(xmin);

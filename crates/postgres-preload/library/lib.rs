@@ -92,6 +92,7 @@ mod slots;
 #[path = "../src/slru.rs"]
 mod slru;
 mod slru_history;
+mod stalled_clients;
 mod standby_names;
 #[allow(dead_code, reason = "the agent uses the rest")]
 #[path = "../src/stored_lengths.rs"]

@@ -158,6 +158,8 @@ pub enum Request {
         retained_start: u64,
         /// No later read has an earlier position. After a WAL switch it is before `replayed`.
         read_position: u64,
+        /// The server's `default_transaction_read_only`.
+        is_read_only: bool,
     },
     /// Makes a change durable, if the node is the primary.
     SaveFiles {
@@ -208,9 +210,23 @@ impl Request {
             Self::ReadAhead { range, position, ticket } => {
                 encode_read(8, position, range, ticket.0)
             }
-            Self::Heartbeat { replayed, phase, redo_start, retained_start, read_position } => {
-                [3, replayed, phase as u64, redo_start, retained_start, read_position, 0, 0]
-            }
+            Self::Heartbeat {
+                replayed,
+                phase,
+                redo_start,
+                retained_start,
+                read_position,
+                is_read_only,
+            } => [
+                3,
+                replayed,
+                phase as u64,
+                redo_start,
+                retained_start,
+                read_position,
+                is_read_only.into(),
+                0,
+            ],
             Self::SaveFiles { change } => [4, change as u64, 0, 0, 0, 0, 0, 0],
             Self::FetchWalSegment { start } => [5, start, 0, 0, 0, 0, 0, 0],
             Self::GetSavedWalEnd => [20, 0, 0, 0, 0, 0, 0, 0],
@@ -249,10 +265,17 @@ impl Request {
                     _ => Self::ReadAhead { range, position, ticket: FillTicket(ticket) },
                 })
             }
-            [3, replayed, phase, redo_start, retained_start, read_position, ..] => {
+            [3, replayed, phase, redo_start, retained_start, read_position, is_read_only, _] => {
                 use ServerPhase::{Primary, Standby, Starting, TakingOver};
                 let phase = *[Starting, Standby, TakingOver, Primary].get(phase as usize)?;
-                Some(Self::Heartbeat { replayed, phase, redo_start, retained_start, read_position })
+                Some(Self::Heartbeat {
+                    replayed,
+                    phase,
+                    redo_start,
+                    retained_start,
+                    read_position,
+                    is_read_only: is_read_only != 0,
+                })
             }
             [4, change, ..] => {
                 let changes = [FileChange::Slot, FileChange::AlterSystem, FileChange::Edit];
@@ -296,6 +319,7 @@ mod tests {
                 redo_start: 7,
                 retained_start: 8,
                 read_position: 9,
+                is_read_only: true,
             },
             Request::FetchWalSegment { start: 9 },
             Request::FetchSlruSegments(SlruPath { directory_index: 1, segment: Some(0) }),

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use surgepage_format::Position;
 use surgepage_protocol::control::failover::{
-    Directive, Fence, FenceCondition, MIN_FAILOVER_AFTER, NodeEntry, NodeList, NodeReport,
-    NodeRole, NodeState, Switchover,
+    Directive, Fence, FenceCondition, MIN_FAILOVER_AFTER, MIN_STORAGE_TIMEOUT, NodeEntry, NodeList,
+    NodeReport, NodeRole, NodeState, Switchover,
 };
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -41,9 +41,6 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTING_DELAY: Duration = Duration::from_millis(1200);
 /// A silence of at least [`LISTING_DELAY`] is replicated each time it has grown by this much.
 const SILENCE_STEP: Duration = Duration::from_millis(250);
-/// For at least this long, only a primary's successor must have had answers of page servers. It is
-/// longer than their reports can differ in an outage of all page servers.
-const MIN_STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a takeover may stay at one position after its fence. It doubles with each consecutive
 /// one, since all nodes may need that long.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -75,6 +72,8 @@ struct Tenure {
     earlier_stall_count: u32,
     /// Its own timeout, once it has reported. Its renewals then no longer count as activity.
     failover_after: Option<Duration>,
+    /// The time of its first append since its last report.
+    unreported_append_time: Option<Duration>,
     resignation_time: Option<Duration>,
     /// The node, if its database has crashed.
     crashed_node: Option<u64>,
@@ -100,6 +99,7 @@ impl Tenure {
         let timeout = state.candidacy.as_ref().map(|candidacy| candidacy.failover_after);
         (self.failover_after, self.storage_silence) =
             (Some(timeout.unwrap_or_default()), state.storage_silence);
+        self.unreported_append_time = None;
         let progress = self.takeover_progress.filter(|(position, _)| *position == state.position);
         self.takeover_progress =
             (state.role == NodeRole::TakingOver).then(|| progress.unwrap_or((state.position, now)));
@@ -210,9 +210,17 @@ impl Election {
         self.tenure.fence = fence;
     }
 
+    /// A candidate whose reports fail for its `failover_after` refuses every session, although it may
+    /// still append.
     pub fn record_append(&mut self, writer: WriterId) {
-        if writer == self.tenure.fence.writer {
-            self.tenure.record_activity(self.clock, Duration::ZERO);
+        let (clock, tenure) = (self.clock, &mut self.tenure);
+        if writer != tenure.fence.writer {
+            return;
+        }
+        let unreported_duration = clock - *tenure.unreported_append_time.get_or_insert(clock);
+        let timeout = tenure.failover_after.filter(|timeout| !timeout.is_zero());
+        if timeout.is_none_or(|timeout| unreported_duration < timeout) {
+            tenure.record_activity(clock, Duration::ZERO);
         }
     }
 

@@ -126,6 +126,12 @@ impl NodeDirectory {
         Ok(())
     }
 
+    /// Waits for the space that [`Self::reset_data_directory`] frees in the background.
+    pub fn complete_removal(&self) {
+        // The background thread reports a failure.
+        let _ = fs::remove_dir_all(self.path.join(OBSOLETE_DIRECTORY_NAME));
+    }
+
     /// Listens at `name` in the data directory.
     pub fn bind_socket(&self, name: &str) -> Result<UnixListener> {
         let path = self.data_directory.join(name);

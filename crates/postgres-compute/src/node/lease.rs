@@ -22,6 +22,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 pub struct ReaderLease {
     id: Option<LeaseId>,
     position: Position,
+    /// A node at a fixed position can read the archive instead.
+    is_fixed: bool,
 }
 
 impl ReaderLease {
@@ -31,18 +33,12 @@ impl ReaderLease {
         position: Position,
         is_fixed: bool,
     ) -> Result<Option<Self>> {
-        let mut lease = Self { id: None, position };
-        let result = match lease.send_renewal(client, None).await {
-            Err(ClientError::Service(ServiceError::TooOld { .. })) if is_fixed => {
-                client.get_page(PageId::default(), position).await.map(|_| None)
-            }
-            result => result.map(|()| Some(lease)),
-        };
-        match result {
+        let mut lease = Self { id: None, position, is_fixed };
+        match lease.renew_or_check_archive(client, None).await {
             Err(ClientError::Service(ServiceError::TooOld { oldest_readable, .. })) => {
                 refuse!("LSN {} is too old: the oldest is {}", Lsn(position), Lsn(oldest_readable))
             }
-            result => Ok(result?),
+            result => Ok(result.map(|()| lease.id.is_some().then_some(lease))?),
         }
     }
 
@@ -59,8 +55,8 @@ impl ReaderLease {
                 break;
             }
             let Feedback { flushed, xmin, .. } = *feedback.borrow();
-            let result =
-                self.send_renewal(&context.client, Some(xmin).filter(|&xmin| xmin != 0)).await;
+            let tag = Some(xmin).filter(|&xmin| xmin != 0);
+            let result = self.renew_or_check_archive(&context.client, tag).await;
             // The lease trails replay by one renewal, for the reads that are in flight.
             self.position =
                 self.position.max(context.heartbeat.borrow().read_position.min(flushed));
@@ -89,6 +85,21 @@ impl ReaderLease {
         Ok(())
     }
 
+    /// Succeeds if the pages at `position` are readable: under the lease, or for a fixed node without one.
+    async fn renew_or_check_archive(
+        &mut self,
+        client: &Client,
+        tag: Option<u64>,
+    ) -> Result<(), ClientError> {
+        match self.send_renewal(client, tag).await {
+            Err(ClientError::Service(ServiceError::TooOld { .. })) if self.is_fixed => {
+                self.id = None;
+                client.get_page(PageId::default(), self.position).await.map(drop)
+            }
+            result => result,
+        }
+    }
+
     async fn send_renewal(&mut self, client: &Client, tag: Option<u64>) -> Result<(), ClientError> {
         let request =
             AcquireLease { lease: self.id, position: self.position, duration: LEASE_DURATION, tag };
@@ -108,7 +119,7 @@ pub fn describe_holder(prefix: &str) -> Holder {
 
 /// Returns whether the log reports that the pages at `position` are gone. It waits for an answer.
 pub async fn is_position_expired(client: &Client, position: Position) -> bool {
-    let mut lease = ReaderLease { id: None, position };
+    let mut lease = ReaderLease { id: None, position, is_fixed: false };
     let result = loop {
         match lease.send_renewal(client, None).await {
             Err(error) if error.is_retryable() => {

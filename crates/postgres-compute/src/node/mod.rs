@@ -44,7 +44,7 @@ mod wal_history;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 pub use failover::{FailoverOptions, Member, MemberStatus, run_automatic_node};
@@ -61,6 +61,7 @@ use surgepage_postgres_preload::message::{
 };
 use surgepage_postgres_preload::page_cache::PageCache;
 use surgepage_postgres_process::Installation;
+use surgepage_protocol::control::failover::FenceCondition;
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
@@ -74,7 +75,7 @@ use self::flusher::WalFlusher;
 use self::lease::ReaderLease;
 use self::metadata_backup::MetadataBackup;
 use self::postmaster::{Launcher, Postmaster, is_postmaster_ready};
-use self::progress::{STALL_TIMEOUT, StartStep, monitor_start};
+use self::progress::{OutageRetry, StartStep, monitor_start};
 use self::publisher::Publisher;
 use self::service::Heartbeat;
 use self::slot_limits::SlotLimits;
@@ -162,6 +163,8 @@ pub struct ComputeNode {
     has_shutdown_files: bool,
     /// In the control file's order.
     capacity_settings: [u32; 5],
+    /// Whether one of them is above its configured value, as the previous primary's was.
+    has_raised_settings: bool,
     directory: NodeDirectory,
 }
 
@@ -188,13 +191,21 @@ impl ComputeNode {
         let progress = watch::Sender::new(StartStep::RestoringFiles);
         let mut stop_request = pin!(stop_request);
         let mut monitor = pin!(monitor_start(&progress, options.timeout));
-        let mut may_repeat = true;
+        let (mut may_repeat, mut retry) = (true, OutageRetry::new("cannot start", options.timeout));
         let mut node = loop {
             let steps = Self::run_start_steps(config, installation, options, &progress, may_repeat);
             tokio::select! {
-                result = steps => match result? {
-                    Some(node) => break node,
-                    None => may_repeat = false,
+                result = steps => match result {
+                    Ok(Some(node)) => break node,
+                    Ok(None) => may_repeat = false,
+                    // A candidate makes way for another, and repeats its start later.
+                    Err(error) if options.member.failover.is_some() => return Err(error),
+                    Err(error) => {
+                        retry.handle_error(error).await?;
+                        // The next fence must not replace a primary that has started meanwhile.
+                        options.member.update_run(|run| run.fence_condition = run.writer.map(FenceCondition::new));
+                        progress.send_replace(StartStep::RestoringFiles);
+                    }
                 },
                 error = &mut monitor => return Err(error),
                 () = &mut stop_request => return Ok(None),
@@ -231,7 +242,6 @@ impl ComputeNode {
         let directory = NodeDirectory::create(&options.directory, &installation.account)?;
         options.member.update_run(|run| (run.role, run.postmaster_id) = (Some(options.role), None));
         options.member.start_reports(config, &directory.path)?;
-        let page_cache = page_cache::create_cache(&directory.path, options.page_cache_size)?;
         let client = Client::with_state_directory(config, &directory.path)?;
         // PostgreSQL's buffers and local files hold the state of one log.
         client.pin_epoch().await?;
@@ -263,7 +273,10 @@ impl ComputeNode {
         if !file_inventory::appears_intact(&data_directory) {
             user_files.forget_missing_files()?;
         }
+        let is_restart = data_directory.exists();
         directory.reset_data_directory()?;
+        let cache_size = page_cache::select_size(&directory, options.page_cache_size, is_restart)?;
+        let page_cache = page_cache::create_cache(&directory.path, cache_size)?;
         let snapshot = durable_files::restore_files(&store, &user_files, position).await?;
         // Bad options are refused before the current primary is fenced.
         let library_listener = directory.bind_socket(SOCKET_NAME)?;
@@ -380,6 +393,9 @@ impl ComputeNode {
             settings = launcher.perform_dry_run()?;
         }
         let capacity_settings = launcher.raise_settings(&settings, minimums)?;
+        let has_raised_settings = minimums.iter().any(|(name, minimum)| {
+            settings.get_value(name).is_ok_and(|value: u32| value < *minimum)
+        });
         drop(download);
 
         tasks.spawn(page_service::serve_pages(page_listener, context.clone()));
@@ -439,6 +455,7 @@ impl ComputeNode {
             start_position,
             has_shutdown_files,
             capacity_settings,
+            has_raised_settings,
             directory,
         }))
     }
@@ -556,6 +573,11 @@ impl ComputeNode {
         }
         self.context.member.update_run(|run| run.is_stopping = true);
         self.tasks.shutdown().await;
+        // An immediate shutdown has the exit status of a clean one.
+        if ControlFile::read(&self.context.data_directory).is_ok_and(|file| file.is_in_production())
+        {
+            refuse!("PostgreSQL has ended without a shutdown checkpoint; its log is above");
+        }
         publisher::publish_shutdown_checkpoint(&self.context).await?;
         self.context.flusher.close_writer().await;
         Ok(())
@@ -582,17 +604,19 @@ async fn find_catch_up_target(context: &NodeContext, role: Role) -> Result<Posit
     }
 }
 
-/// Repeats a takeover whose call to the log has timed out, for up to [`STALL_TIMEOUT`]. Such a call
-/// may have fenced the previous primary, so a failure would leave the cluster without one.
+/// Repeats a takeover whose call to the log has timed out. Such a call may have fenced the previous
+/// primary, so a failure would leave the cluster without one.
 async fn retry_takeover(context: &NodeContext) -> Result<Position> {
-    let start_time = Instant::now();
+    let mut retry = OutageRetry::new("cannot fence the previous primary", None);
     loop {
         match durable_files::take_over(context).await {
-            Err(ComputeError::Client(error))
-                if error.is_retryable() && start_time.elapsed() < STALL_TIMEOUT =>
-            {
-                tracing::warn!(%error, "cannot fence the previous primary; retrying");
-            }
+            Err(error) => match retry.handle_error(error).await {
+                // Only a candidate waits for this outage again.
+                Err(error) if error.is_transient() && context.member.failover.is_none() => {
+                    refuse!("cannot take over: {error}")
+                }
+                result => result?,
+            },
             result => return result,
         }
     }

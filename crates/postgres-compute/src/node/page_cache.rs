@@ -13,6 +13,7 @@ use rustix::fs::{MemfdFlags, memfd_create, statvfs};
 use surgepage_format::PAGE_SIZE;
 use surgepage_postgres_preload::page_cache::{PAGE_CACHE_VARIABLE, PageCache};
 
+use super::directory::NodeDirectory;
 use super::postmaster::share_files;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{Contents, FileSet, run_blocking};
@@ -22,21 +23,41 @@ const DATA_FILE_COUNT: usize = 8;
 const MAX_RESERVED_SPACE: ByteSize = ByteSize::gib(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Creates an empty cache on the file system of `directory`, unless `size` is 0.
-pub fn create_cache(directory: &Path, size: Option<ByteSize>) -> Result<Option<Arc<PageCache>>> {
-    if let Some(size) = size.filter(|size| (1..PAGE_SIZE as u64).contains(&size.0)) {
+/// Returns the size of the cache, for the option `size`. A node that has run in `directory` starts
+/// again with less if it must, since its own files may take the space.
+pub fn select_size(
+    directory: &NodeDirectory,
+    size: Option<ByteSize>,
+    is_restart: bool,
+) -> Result<ByteSize> {
+    let mut free_space = get_free_space(&directory.path)?;
+    let Some(size) = size else {
+        let system = rustix::system::sysinfo();
+        return Ok(ByteSize((system.totalram * u64::from(system.mem_unit)).min(free_space.0 / 4)));
+    };
+    if (1..PAGE_SIZE as u64).contains(&size.0) {
         refuse!(
             "--page-cache-size is {size}, which is less than a page: use 0 or a size such as 4GiB"
         );
     }
-    let free_space = get_free_space(directory)?;
-    let size = size.unwrap_or_else(|| {
-        let system = rustix::system::sysinfo();
-        ByteSize((system.totalram * u64::from(system.mem_unit)).min(free_space.0 / 4))
-    });
     if size > free_space {
-        refuse!("--page-cache-size is {size}, but {} has {free_space} free", directory.display());
+        directory.complete_removal();
+        free_space = get_free_space(&directory.path)?;
     }
+    if size <= free_space {
+        return Ok(size);
+    }
+    let path = directory.path.display();
+    let reason = format!("--page-cache-size is {size}, but {path} has {free_space} free");
+    if !is_restart {
+        refuse!("{reason}");
+    }
+    tracing::warn!("{reason}; using half of that");
+    Ok(ByteSize(free_space.0 / 2))
+}
+
+/// Creates an empty cache on the file system of `directory`, unless `size` is less than a page.
+pub fn create_cache(directory: &Path, size: ByteSize) -> Result<Option<Arc<PageCache>>> {
     let page_count = u32::try_from(size.0 / PAGE_SIZE as u64).unwrap_or(u32::MAX);
     let Some(capacity) = NonZeroU32::new(page_count) else { return Ok(None) };
     tracing::info!(%size, "creating the page cache");
@@ -106,7 +127,7 @@ mod tests {
     #[test]
     fn cache_releases_its_files_only_when_the_disk_is_almost_full() -> anyhow::Result<()> {
         let (directory, key) = (tempfile::tempdir()?, Default::default());
-        let cache = create_cache(directory.path(), Some(ByteSize::kib(64)))?.unwrap();
+        let cache = create_cache(directory.path(), ByteSize::kib(64))?.unwrap();
         cache.fill_pages(key, &[&[1; PAGE_SIZE]], cache.take_ticket());
         for (reserved_bytes, is_kept) in [(0, true), (u64::MAX, false)] {
             release_space(&cache, directory.path(), ByteSize(reserved_bytes))?;

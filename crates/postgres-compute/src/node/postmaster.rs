@@ -321,7 +321,13 @@ fn list_settings(directory: &NodeDirectory, options: &NodeOptions) -> Result<Vec
         if reserved_settings.iter().any(|(reserved_name, _)| *reserved_name == name) {
             refuse!("the setting {name} cannot be overridden, because the compute node sets it");
         }
-        settings.push(format!("{name}={value}"));
+        // The node's health probe uses the socket in its directory.
+        let suffix = match (name.as_str(), value.is_empty()) {
+            ("unix_socket_directories", true) => format!("\"{socket_directory}\""),
+            ("unix_socket_directories", false) => format!(",\"{socket_directory}\""),
+            _ => String::new(),
+        };
+        settings.push(format!("{name}={value}{suffix}"));
     }
     settings.extend(reserved_settings.iter().map(|(name, value)| format!("{name}={value}")));
     Ok(settings)

@@ -8,7 +8,7 @@ use surgepage_postgres::Lsn;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::error::ComputeError;
+use crate::error::{ComputeError, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -50,6 +50,37 @@ impl fmt::Display for StartStep {
             ),
             Self::RestoringRetainedWal => write!(formatter, "restoring the WAL that slots retain"),
         }
+    }
+}
+
+/// Lets a start or a promotion outlast an outage of the cluster.
+pub struct OutageRetry {
+    /// What the log says about each failure.
+    warning: &'static str,
+    timeout: Duration,
+    attempt_start_time: Instant,
+    outage_start_time: Option<Instant>,
+}
+
+impl OutageRetry {
+    /// Starts the first attempt. Without a `timeout`, an outage may last for [`STALL_TIMEOUT`].
+    pub fn new(warning: &'static str, timeout: Option<Duration>) -> Self {
+        let timeout = timeout.unwrap_or(STALL_TIMEOUT);
+        Self { warning, timeout, attempt_start_time: Instant::now(), outage_start_time: None }
+    }
+
+    /// Returns when the next attempt is due, or fails with `error` if there is none.
+    pub async fn handle_error(&mut self, error: ComputeError) -> Result<()> {
+        // An attempt that has run for so long has reached the cluster.
+        self.outage_start_time.take_if(|_| self.attempt_start_time.elapsed() >= self.timeout);
+        let outage_duration = self.outage_start_time.get_or_insert_with(Instant::now).elapsed();
+        if !error.is_transient() || outage_duration >= self.timeout {
+            return Err(error);
+        }
+        tracing::warn!(%error, "{}; retrying", self.warning);
+        sleep(POLL_INTERVAL).await;
+        self.attempt_start_time = Instant::now();
+        Ok(())
     }
 }
 

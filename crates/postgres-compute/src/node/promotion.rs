@@ -19,6 +19,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::directory::DATA_DIRECTORY_NAME;
+use super::progress::OutageRetry;
 use super::promotion_check::{SettingsCheck, check_commit_timestamps, prepare_promotion};
 use super::{NodeContext, Role, durable_files, retry_takeover, wal_history};
 use crate::control_file::ControlFile;
@@ -85,6 +86,14 @@ pub fn is_fence_refusal(error: &ComputeError) -> bool {
     matches!(error, ComputeError::Client(ClientError::Service(ServiceError::Fenced { .. })))
 }
 
+fn describe_unfenced_failure(error: ComputeError) -> ComputeError {
+    let reason = format!("the node cannot take over, and has fenced nobody: {error}");
+    match error {
+        ComputeError::ReplayStalled(_) => ComputeError::ReplayStalled(reason),
+        _ => ComputeError::Refused(reason),
+    }
+}
+
 impl Promoter {
     pub async fn serve_requests(
         mut self,
@@ -119,12 +128,21 @@ impl Promoter {
 
     /// The checks hold only for the primary that preceded them, so they are repeated for a later one.
     async fn replace_any_primary(&mut self) -> Result<Position> {
+        let mut retry = OutageRetry::new("cannot prepare the promotion", None);
         loop {
             let condition = match self.context.client.find_fence_condition().await {
                 Ok(condition) => condition,
-                Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
+                Err(error) => {
+                    retry.handle_error(error.into()).await.map_err(describe_unfenced_failure)?;
+                    continue;
+                }
             };
             match self.promote_node(condition).await {
+                Err(error)
+                    if error.is_transient() && self.context.member.get_run().writer.is_none() =>
+                {
+                    retry.handle_error(error).await.map_err(describe_unfenced_failure)?
+                }
                 Err(error)
                     if is_fence_refusal(&error)
                         && self.context.member.get_run().writer.is_none() =>
@@ -151,7 +169,8 @@ impl Promoter {
         };
         let _promotion = match prepare.await {
             Ok(promotion) => promotion,
-            Err(error) => refuse!("the node cannot take over, and has fenced nobody: {error}"),
+            Err(error) if error.is_transient() => return Err(error),
+            Err(error) => return Err(describe_unfenced_failure(error)),
         };
         if !self.tracks_commit_timestamps {
             check_commit_timestamps(&self.context.data_directory).await?;

@@ -125,7 +125,9 @@ async fn wait_for_replay(
             _ => {}
         }
     }
-    refuse!("replay has stayed at {} of {} for {STALL_TIMEOUT:?}", Lsn(replayed), Lsn(target))
+    let (replayed, target) = (Lsn(replayed), Lsn(target));
+    let reason = format!("replay has stayed at {replayed} of {target} for {STALL_TIMEOUT:?}");
+    Err(ComputeError::ReplayStalled(reason))
 }
 
 fn check_server(data_directory: &Path, capacity_settings: [u32; 5]) -> Result<()> {

@@ -29,6 +29,7 @@ pub struct Heartbeat {
     pub redo_start: Position,
     pub retained_start: Position,
     pub read_position: Position,
+    pub is_read_only: bool,
 }
 
 /// A connection from one of PostgreSQL's processes.
@@ -136,6 +137,7 @@ impl Service {
                     redo_start,
                     retained_start,
                     read_position,
+                    is_read_only,
                 } => {
                     let [replayed, redo_start, retained_start, read_position] =
                         [replayed, redo_start, retained_start, read_position].map(Position);
@@ -148,6 +150,7 @@ impl Service {
                             redo_start,
                             retained_start,
                             read_position,
+                            is_read_only,
                         };
                     });
                     self.get_reader_xmin(phase).await

@@ -12,13 +12,16 @@ use super::define_method;
 use super::progress::FullWorker;
 use crate::{ServiceError, WriterId};
 
-/// How often a candidate reports.
+/// How often a candidate or the holder of a session reports.
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The lowest [`Candidacy::failover_after`].
 pub const MIN_FAILOVER_AFTER: Duration = Duration::from_millis(500);
 /// A candidate restarts its database after a hang of this long, or of its `failover_after` if that
 /// is longer. No other node may be able to replace it.
 pub const MAX_HANG_DURATION: Duration = Duration::from_secs(30);
+/// For at least this long, only a primary's successor must have had answers of page servers. It is
+/// longer than their reports can differ in an outage of all page servers.
+pub const MIN_STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest text in a [`NodeReport`].
 pub const MAX_TEXT_BYTES: usize = 512;
 /// The longest [`SetHotPages::value`].
@@ -134,7 +137,7 @@ pub struct NodeState {
     pub position: Position,
     /// For how long its database has not answered, although the node runs.
     pub hang_duration: Duration,
-    /// For how long no page server has answered it. Only a candidate measures this.
+    /// For how long no page server has answered it. A node at a fixed position does not measure it.
     pub storage_silence: Duration,
     /// For how long page servers had answered it without a gap, before that silence.
     pub storage_uptime: Duration,

@@ -30,7 +30,7 @@ pub fn start_node(database: &TestDatabase, name: &str, options: &[&str]) -> Resu
 }
 
 /// Waits until `postgres nodes` shows exactly these names and roles.
-fn wait_for_roles(database: &TestDatabase, expected: &str) -> Result<()> {
+pub fn wait_for_roles(database: &TestDatabase, expected: &str) -> Result<()> {
     wait_until(&format!("the nodes are {expected}"), || {
         let text = run_command(database.create_command("nodes").arg("--json"))?;
         let rows: Vec<Value> = serde_json::from_str(&text)?;
@@ -44,7 +44,7 @@ pub fn switch_over(database: &TestDatabase, name: &str) -> Result<()> {
         .map(drop)?)
 }
 
-fn read_postmaster_id(node: &NodeProcess) -> Result<Pid> {
+pub fn read_postmaster_id(node: &NodeProcess) -> Result<Pid> {
     let text = fs::read_to_string(node.get_data_directory().join("postmaster.pid"))?;
     Ok(Pid::from_raw(text.lines().next().context("the file is empty")?.parse()?))
 }
@@ -56,7 +56,7 @@ fn fetch_path(address: &str, path: &str) -> Result<String> {
     Ok(response)
 }
 
-fn wait_for_checks(address: &str, expected: [u16; 2]) -> Result<()> {
+pub fn wait_for_checks(address: &str, expected: [u16; 2]) -> Result<()> {
     wait_until(&format!("/primary and /replica return {expected:?}"), || {
         let responses = [fetch_path(address, "/primary")?, fetch_path(address, "/replica")?];
         Ok(responses.map(|response| response[9..12].parse().ok()) == expected.map(Some))

@@ -1,6 +1,6 @@
 //! A TCP proxy between one compute node and the log replicas, with which a test partitions them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{GetSavedPosition, OpenWriter};
+use surgepage_protocol::control::role::list_methods;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,6 +35,9 @@ enum FenceFault {
     HoldBytes,
     /// Each request for the saved position ends its connection. The delay starts with the first.
     DropSavedPosition,
+    /// Each request ends its connection, for a delay that starts with its method's first request. It
+    /// does not wait for a fence.
+    DropEachMethod,
 }
 
 /// Applies `fault` for `duration`, from the node's first request to open a writer on.
@@ -45,6 +49,7 @@ struct FenceDelay {
     is_ended: watch::Sender<bool>,
     /// The `request_key` of each of those requests.
     request_keys: Arc<Mutex<BTreeSet<String>>>,
+    first_request_times: Arc<Mutex<BTreeMap<&'static str, Instant>>>,
 }
 
 impl FenceDelay {
@@ -54,6 +59,15 @@ impl FenceDelay {
             return Ok(());
         }
         let text = String::from_utf8_lossy(bytes);
+        if self.fault == FenceFault::DropEachMethod {
+            let times = &mut *self.first_request_times.lock().unwrap();
+            for access in list_methods().filter(|access| text.contains(&format!("{:?}", access.0)))
+            {
+                let first_time = times.entry(access.0).or_insert_with(Instant::now);
+                ensure!(first_time.elapsed() >= self.duration, "the request is dropped");
+            }
+            return Ok(());
+        }
         if text.contains(OpenWriter::METHOD) {
             for suffix in text.split("\"request_key\":").skip(1) {
                 let key = suffix.chars().take_while(char::is_ascii_digit).collect();
@@ -72,7 +86,7 @@ impl FenceDelay {
             FenceFault::HoldBytes => {
                 let _ = timeout_at(end_time, is_ended.wait_for(|is_ended| *is_ended)).await;
             }
-            FenceFault::DropSavedPosition => {
+            FenceFault::DropSavedPosition | FenceFault::DropEachMethod => {
                 ensure!(*is_ended.borrow() || Instant::now() >= end_time, "the request is dropped")
             }
         }
@@ -110,6 +124,15 @@ impl ProxiedNode {
         Self::start_with_fault(database, options, FenceFault::DropSavedPosition, duration)
     }
 
+    /// Starts a node whose first call of each method times out.
+    pub fn start_with_outage_of_each_method(
+        database: &TestDatabase,
+        options: &[&str],
+    ) -> Result<Self> {
+        let duration = surgepage_client::Client::DEFAULT_TIMEOUT * 11 / 10;
+        Self::start_with_fault(database, options, FenceFault::DropEachMethod, duration)
+    }
+
     fn start_with_fault(
         database: &TestDatabase,
         options: &[&str],
@@ -122,6 +145,7 @@ impl ProxiedNode {
             end_time: Arc::default(),
             is_ended: watch::Sender::new(false),
             request_keys: Arc::default(),
+            first_request_times: Arc::default(),
         };
         let mut config = database.cluster.get_config().clone();
         let (partition, mut listeners) = (watch::Sender::new(Partition::None), JoinSet::new());

@@ -39,6 +39,7 @@ mod stream_connection;
 mod stream_continuity;
 mod stream_end;
 mod suites;
+mod supervision;
 mod takeover;
 mod unlogged_indexes;
 mod unsupported_wal;

@@ -98,6 +98,17 @@ fn current_node_with_the_highest_priority_replaces_a_silent_primary() {
 }
 
 #[test]
+fn candidate_that_appends_without_reports_is_replaced() {
+    let mut scenario = Scenario::start();
+    scenario.reports.remove(&1);
+    let step_count = (0..1000).position(|_| {
+        scenario.election.record_append(WriterId(1));
+        !scenario.run_step().is_empty()
+    });
+    assert!(matches!(step_count, Some(30..=60)), "{step_count:?}");
+}
+
+#[test]
 fn primary_that_returns_cancels_the_nomination() {
     let mut scenario = Scenario::start();
     scenario.reports.remove(&1);

@@ -1,4 +1,4 @@
-//! Notices that PostgreSQL hangs under a running agent, and that a node is cut off from the log or
+//! Notices that PostgreSQL hangs or stops under a running agent, and that a node is cut off from the log or
 //! from the page servers.
 
 use std::fs::{self, File};
@@ -18,7 +18,8 @@ use tokio::time::sleep;
 
 use super::Member;
 use crate::error::Result;
-use crate::node::NodeContext;
+use crate::node::postmaster::is_postmaster_ready;
+use crate::node::{NodeContext, Role};
 use crate::symbolic_links::open_without_links;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -26,6 +27,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 /// Each probe costs PostgreSQL a process.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const STORAGE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer silence of the page servers ends their uptime.
 const STORAGE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,10 +39,12 @@ const PARENT_FIELD_INDEX: usize = 1;
 /// Runs beside a postmaster that listens at `socket_path`.
 pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> Result<()> {
     let has_probe_answer = AtomicBool::new(false);
+    // A node at a fixed position may read only the archive.
+    let measures_storage = !matches!(context.member.get_run().role, Some(Role::FixedPosition(_)));
     let send_probes = async {
         loop {
             sleep(PROBE_INTERVAL).await;
-            while probe_server(&socket_path).await.is_err() {
+            while probe_server(&socket_path, &context.data_directory).await.is_err() {
                 sleep(SAMPLE_INTERVAL).await;
             }
             has_probe_answer.store(true, Relaxed);
@@ -48,7 +52,7 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
     };
     let send_storage_probes = async {
         let client = context.client.with_timeout(STORAGE_PROBE_TIMEOUT);
-        while context.member.failover.is_some() {
+        loop {
             if client.probe_page_servers().await {
                 context.member.update_run(|run| {
                     let gap = std::mem::take(&mut run.storage_silence);
@@ -59,7 +63,6 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
             }
             sleep(STORAGE_PROBE_INTERVAL).await;
         }
-        std::future::pending().await
     };
     let sample_progress = async {
         let (mut progress_age, mut probe_age) = (Duration::ZERO, Duration::ZERO);
@@ -81,7 +84,7 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
                 .max(probe_age.saturating_sub(PROBE_INTERVAL));
             context.member.update_run(|run| {
                 run.hang_duration = hang_duration;
-                run.storage_silence += context.member.failover.map_or(Duration::ZERO, |_| step);
+                run.storage_silence += if measures_storage { step } else { Duration::ZERO };
             });
             let run = context.member.get_run();
             if let Some((deadline, postmaster_id)) = run.serving_deadline.zip(run.postmaster_id)
@@ -97,13 +100,50 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
     };
     tokio::select! {
         result = send_probes => result,
-        result = send_storage_probes => result,
+        result = send_storage_probes, if measures_storage => result,
         result = sample_progress => result,
+        result = complete_shutdown(&context) => result,
     }
 }
 
-/// Succeeds once the postmaster has accepted a connection, and a new process of it has answered.
-async fn probe_server(socket_path: &Path) -> io::Result<()> {
+/// Makes a fast shutdown of one that the agent has not requested. A smart shutdown refuses new sessions
+/// for as long as one is open, and without its `postmaster.pid` PostgreSQL soon ends as in a crash.
+async fn complete_shutdown(context: &NodeContext) -> Result<()> {
+    let NodeContext { member, data_directory, .. } = context;
+    while !is_postmaster_ready(data_directory) {
+        sleep(SAMPLE_INTERVAL).await;
+    }
+    let cause = loop {
+        match fs::read_to_string(data_directory.join("postmaster.pid")) {
+            Ok(text) if text.lines().any(|line| line.starts_with("stopping")) => {
+                member.update_run(|run| run.is_stopping = true);
+                let has_successor = member.find_reply().is_some_and(|reply| reply.has_successor);
+                if member.failover.is_some() || (has_successor && member.get_run().writer.is_some())
+                {
+                    break "PostgreSQL is stopping";
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => break "postmaster.pid is gone",
+            _ => {}
+        }
+        sleep(SHUTDOWN_CHECK_INTERVAL).await;
+    };
+    member.update_run(|run| run.is_stopping = true);
+    // The postmaster may have ended, and another process may have its id.
+    let agent_id = std::process::id().to_string();
+    if let Some(id) = member.get_run().postmaster_id
+        && read_process_field(id, PARENT_FIELD_INDEX) == Some(agent_id)
+    {
+        tracing::info!(cause, "requesting a fast shutdown");
+        let _ = kill(id, Signal::SIGINT);
+    }
+    std::future::pending().await
+}
+
+/// Succeeds once the postmaster has accepted a connection, and a new process of it has answered. That
+/// answer needs no file, but a session must open files for writing.
+async fn probe_server(socket_path: &Path, data_directory: &Path) -> io::Result<()> {
+    open_without_links(File::options().write(true), &data_directory.join("global/pg_control"))?;
     let mut socket = UnixStream::connect(socket_path).await?;
     socket.write_all(&SSL_REQUEST).await?;
     socket.read_u8().await.map(drop)

@@ -14,8 +14,8 @@ use surgepage_format::Position;
 use surgepage_postgres_preload::message::ServerPhase;
 use surgepage_protocol::WriterId;
 use surgepage_protocol::control::failover::{
-    Candidacy, Directive, FenceCondition, GetLastFence, MAX_TEXT_BYTES, NodeReply, NodeReport,
-    NodeRole, NodeState, REPORT_INTERVAL, ReadNodeReport, Resignation,
+    Candidacy, Directive, FenceCondition, GetLastFence, MAX_TEXT_BYTES, MIN_STORAGE_TIMEOUT,
+    NodeReply, NodeReport, NodeRole, NodeState, REPORT_INTERVAL, ReadNodeReport, Resignation,
 };
 use tokio::sync::watch;
 
@@ -25,7 +25,7 @@ use crate::error::{ComputeError, Result};
 use crate::node::postmaster::is_postmaster_ready;
 use crate::node::{NodeContext, Role};
 
-/// The report interval of a node that is no candidate.
+/// The report interval of a node that is no candidate, and holds no session.
 const SLOW_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -136,6 +136,12 @@ impl Member {
     /// Fails with the reason unless the node is the primary, which the log confirms.
     pub async fn check_primary(&self) -> Result<(), String> {
         let writer = self.check_role(NodeRole::Primary)?.writer;
+        let Run { context, serving_deadline, .. } = self.get_run();
+        if context.upgrade().is_some_and(|context| context.heartbeat.borrow().is_read_only) {
+            return Err("default_transaction_read_only is on".to_owned());
+        } else if serving_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            return Err("the log does not confirm the primary, which refuses sessions".to_owned());
+        }
         let client = self.client.get().expect("a node that runs reports");
         match client.call_leader(&GetLastFence {}).await {
             Ok(fence) if fence.is_open && Some(fence.writer) == writer => Ok(()),
@@ -149,6 +155,7 @@ impl Member {
         self.check_role(NodeRole::ReadNode)?;
         match &*self.reply.borrow() {
             Some(Err(error)) if error.is_retryable() => Err(format!("the log is silent: {error}")),
+            Some(Err(error)) => Err(format!("the log refuses the node: {error}")),
             _ => Ok(()),
         }
     }
@@ -160,6 +167,8 @@ impl Member {
             Err(format!("the node's role is: {}", state.role.get_name()))
         } else if state.hang_duration >= timeout {
             Err(format!("PostgreSQL has not answered for {:.1?}", state.hang_duration))
+        } else if state.storage_silence >= timeout.max(MIN_STORAGE_TIMEOUT) {
+            Err(format!("no page server has answered for {:.1?}", state.storage_silence))
         } else {
             Ok(state)
         }
@@ -264,8 +273,14 @@ impl Member {
                 publish_full_worker(&self, reply.full_worker);
             }
             self.reply.send_replace(Some(result));
-            tokio::time::sleep(self.failover.map_or(SLOW_REPORT_INTERVAL, |_| REPORT_INTERVAL))
-                .await;
+            let reply_time = Instant::now();
+            tokio::time::sleep(REPORT_INTERVAL).await;
+            while self.failover.is_none()
+                && self.get_run().writer.is_none()
+                && reply_time.elapsed() < SLOW_REPORT_INTERVAL
+            {
+                tokio::time::sleep(REPORT_INTERVAL).await;
+            }
         }
     }
 

@@ -36,6 +36,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Why a run of PostgreSQL has ended without a failure.
 enum RunOutcome {
     Stopped,
+    /// PostgreSQL has shut down without a request of the agent.
+    Exited,
     /// The node has lost its session, or has given it up for a switchover.
     Replaced,
     /// The node is nominated, but only a start as the primary keeps everything or applies its settings.
@@ -102,6 +104,9 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
                 Ok(RunOutcome::Stopped) => return Ok(()),
                 result if *self.stop_request.borrow() => return result.map(drop),
                 Ok(RunOutcome::Nominated(condition)) => nomination = Some(condition),
+                Ok(RunOutcome::Exited) => {
+                    tracing::warn!("PostgreSQL has shut down, and starts again")
+                }
                 Ok(RunOutcome::Replaced) => tracing::warn!("another node has taken over"),
                 // The node can follow the stock server meanwhile.
                 Err(error @ ComputeError::StockServerMayRun(_)) if !has_opened => {
@@ -112,7 +117,7 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
                 Err(error) if has_opened || is_fence_refusal(&error) => {
                     tracing::warn!(%error, "the node has stopped, and starts again")
                 }
-                Err(error) if self.on_ready.is_some() && !is_transient(&error) => {
+                Err(error) if self.on_ready.is_some() && !error.is_transient() => {
                     return Err(error);
                 }
                 Err(error) => {
@@ -182,18 +187,15 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
         tracing::info!(?role, "the node is ready");
         self.on_ready.take().map_or(Ok(()), |on_ready| on_ready(&node, role))?;
         let (context, capacity_settings) = (node.context.clone(), node.capacity_settings);
+        let has_raised_settings = node.has_raised_settings;
         let outcome = tokio::select! {
             biased;
             () = self.wait_for_stop() => RunOutcome::Stopped,
-            result = node.wait_for_exit() => return result.map(|()| RunOutcome::Stopped),
-            // A shutdown that a signal to PostgreSQL has begun closes the session too.
-            () = member.wait_for_replacement() => {
-                let is_stopping = member.get_run().is_stopping;
-                return Ok(if is_stopping { RunOutcome::Stopped } else { RunOutcome::Replaced });
-            }
+            result = node.wait_for_exit() => return result.map(|()| RunOutcome::Exited),
+            () = member.wait_for_replacement() => return Ok(RunOutcome::Replaced),
             () = member.wait_for_shutdown_request() => RunOutcome::Replaced,
             Err(error) = watch_server(&context, capacity_settings) => return Err(error),
-            Some(condition) = self.promote_when_nominated(&context) => {
+            Some(condition) = self.promote_when_nominated(&context, has_raised_settings) => {
                 return Ok(RunOutcome::Nominated(condition));
             }
         };
@@ -208,7 +210,11 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
     }
 
     /// Returns `None` once the node has a session, or the nomination for which it must start anew.
-    async fn promote_when_nominated(&self, context: &NodeContext) -> Option<FenceCondition> {
+    async fn promote_when_nominated(
+        &self,
+        context: &NodeContext,
+        has_raised_settings: bool,
+    ) -> Option<FenceCondition> {
         let (member, mut backoff) = (&self.options.member, RETRY_BACKOFF);
         while member.get_run().writer.is_none() {
             let nomination = member.wait_for_directive(|directive| match directive {
@@ -217,7 +223,7 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
             });
             let Ok(condition) = nomination.await else { continue };
             tracing::info!(replaced_writer = %condition.replaced_writer, "the node is nominated");
-            let result = match has_shutdown_files_to_keep(context).await {
+            let result = match prefers_start(context, has_raised_settings).await {
                 Ok(true) => return Some(condition),
                 Ok(false) => context.promotion_requests.promote_nominee(condition).await,
                 Err(error) => Err(error),
@@ -229,6 +235,10 @@ impl<OnReady: FnOnce(&ComputeNode, Role) -> io::Result<()>> Supervisor<'_, OnRea
                     if self.last_replaced_writer != Some(condition.replaced_writer) =>
                 {
                     tracing::warn!(%error, "the node starts again to apply its configuration");
+                    return Some(condition);
+                }
+                Err(error @ ComputeError::ReplayStalled(_)) => {
+                    tracing::warn!(%error, "the node starts again to take over");
                     return Some(condition);
                 }
                 Err(error) if is_fence_refusal(&error) => {
@@ -275,9 +285,9 @@ async fn watch_server(context: &NodeContext, capacity_settings: [u32; 5]) -> Res
     }
 }
 
-/// Returns whether the log ends with a shutdown whose files a promotion would discard, and they are
-/// those of a stock server or there are unlogged relations.
-async fn has_shutdown_files_to_keep(context: &NodeContext) -> Result<bool> {
+/// Returns whether the log ends with a shutdown, and a promotion would discard its unlogged relations
+/// or a stock server's files, or would keep settings that the configuration has lowered.
+async fn prefers_start(context: &NodeContext, has_raised_settings: bool) -> Result<bool> {
     let store = &context.store;
     let record = store.read_complete_record().await?;
     if record.is_some_and(|record| !record.snapshots[0].1.has_shutdown_files) {
@@ -289,9 +299,5 @@ async fn has_shutdown_files_to_keep(context: &NodeContext) -> Result<bool> {
     let snapshot = store.load_snapshot(log_end).await?;
     let has_unlogged_relation = snapshot.files.keys().any(|path| path.ends_with("_init"));
     Ok(snapshot.shutdown.as_ref().is_some_and(|files| files.log_end == log_end)
-        && (has_unlogged_relation || !store.is_compute_snapshot(&snapshot)))
-}
-
-fn is_transient(error: &ComputeError) -> bool {
-    matches!(error, ComputeError::Client(error) if error.is_retryable())
+        && (has_raised_settings || has_unlogged_relation || !store.is_compute_snapshot(&snapshot)))
 }

@@ -121,7 +121,7 @@ async fn writer_beside_a_follower_reaches_a_distant_leader() {
 async fn client_whose_connections_the_leader_refuses_uses_a_distant_follower() {
     let cluster = LogCluster::create(3, |_| {});
     cluster.start_all_replicas().await;
-    let ([leader, ..], mut config) = (cluster.find_roles().await, cluster.get_config().clone());
+    let ([leader, _, _], mut config) = (cluster.find_roles().await, cluster.get_config().clone());
     for replica in &mut config.log_replicas {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
