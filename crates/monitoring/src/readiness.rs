@@ -64,6 +64,17 @@ pub async fn probe_node(
     node: NodeId,
     replicas: BTreeSet<ReplicaId>,
 ) -> Result<Option<NodeProbe>, String> {
+    match send_probe(client, node, replicas).await.map_err(|error| error.to_string())? {
+        Some(NodeProbe { disk_failure: Some(failure), .. }) => Err(failure),
+        probe => Ok(probe),
+    }
+}
+
+async fn send_probe(
+    client: &Client,
+    node: NodeId,
+    replicas: BTreeSet<ReplicaId>,
+) -> Result<Option<NodeProbe>, ClientError> {
     let endpoint = match node {
         NodeId::LogReplica(id) => Endpoint::LogReplica(id),
         NodeId::PageServer(server) => Endpoint::Worker(WorkerId { server, index: 0 }),
@@ -75,30 +86,32 @@ pub async fn probe_node(
         result => result,
     };
     match result {
-        Ok(NodeProbe { disk_failure: Some(failure), .. }) => Err(failure),
-        Ok(probe) => Ok(Some(probe)),
         Err(ClientError::Service(ServiceError::UnknownMethod { .. })) => Ok(None),
-        Err(error) => Err(error.to_string()),
+        result => result.map(Some),
     }
 }
 
-/// Returns a problem unless a majority of the replicas syncs a write. An idle log has no commit that
-/// would stall. It does not wait for a silent minority.
+/// Returns a problem if a replica's disk fails, and no majority syncs a write. An idle log has no commit
+/// that would stall. It does not wait for a silent minority.
 pub async fn find_disk_majority_problem(client: &Client) -> Option<ClusterProblem> {
     let replicas = &client.get_config().log_replicas;
     let nodes = replicas.iter().map(|replica| NodeId::LogReplica(replica.id));
-    let mut probes = FuturesUnordered::from_iter(nodes.map(|node| async move {
-        let result = probe_node(client, node, BTreeSet::new()).await;
-        result.map_err(|failure| format!("{node}: {failure}"))
-    }));
+    let probe_replica =
+        |node| async move { (node, send_probe(client, node, BTreeSet::new()).await) };
+    let mut probes = FuturesUnordered::from_iter(nodes.map(probe_replica));
     let (mut success_count, mut failures) = (0, BTreeSet::new());
-    while let Some(result) = probes.next().await {
-        success_count += usize::from(result.is_ok());
-        failures.extend(result.err());
+    while let Some((node, result)) = probes.next().await {
+        match result.map(|probe| probe?.disk_failure) {
+            Ok(None) => success_count += 1,
+            Ok(Some(failure)) => drop(failures.insert(format!("{node}: {failure}"))),
+            // The leader may reach a replica that this client does not.
+            Err(_) => {}
+        }
         if 2 * success_count > replicas.len() {
             return None;
         }
     }
+    failures.first()?;
     let cause = format!("no majority can store an entry: {}", Vec::from_iter(failures).join("; "));
     let problem = Problem::new("commit_stalled", Impact::WritesStopped, cause);
     Some(ClusterProblem { node: None, problem })

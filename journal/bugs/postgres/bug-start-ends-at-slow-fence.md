@@ -13,4 +13,4 @@ which [forks delayed](../../reviews/postgres-test-races.md).
 
 **Cost.** If the log stops answering during the fence, the start fails after about a minute instead of 10 s.
 
-**Limit.** A timeout in an earlier step still ends a start.
+**Limit.** A timeout in an earlier step still ended a start, until [a later fix](bug-leads-start-ends-at-brief-outage.md).

@@ -8,8 +8,9 @@ use anyhow::{Result, ensure};
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::BIN_DIRECTORY_VARIABLE;
 use surgepage_protocol::control::ControlRequest;
-use surgepage_protocol::control::log::{GetSavedPosition, OpenWriter};
-use surgepage_protocol::control::role::list_methods;
+use surgepage_protocol::control::failover::GetLastFence;
+use surgepage_protocol::control::log::{AcquireLease, GetSavedPosition, OpenWriter, Subscribe};
+use surgepage_protocol::control::metadata::GetMetadata;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,6 +19,15 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::harness::{BINARY, TestDatabase};
+
+/// The calls for which a start or a promotion waits, other than the fence.
+const START_METHODS: [&str; 5] = [
+    GetSavedPosition::METHOD,
+    GetMetadata::METHOD,
+    GetLastFence::METHOD,
+    Subscribe::METHOD,
+    AcquireLease::METHOD,
+];
 
 /// The directions in which the proxy holds bytes back. It delivers them when the partition ends.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -35,8 +45,8 @@ enum FenceFault {
     HoldBytes,
     /// Each request for the saved position ends its connection. The delay starts with the first.
     DropSavedPosition,
-    /// Each request ends its connection, for a delay that starts with its method's first request. It
-    /// does not wait for a fence.
+    /// Each request of [`START_METHODS`] ends its connection, for a delay that starts with its
+    /// method's first request. It does not wait for a fence.
     DropEachMethod,
 }
 
@@ -61,9 +71,8 @@ impl FenceDelay {
         let text = String::from_utf8_lossy(bytes);
         if self.fault == FenceFault::DropEachMethod {
             let times = &mut *self.first_request_times.lock().unwrap();
-            for access in list_methods().filter(|access| text.contains(&format!("{:?}", access.0)))
-            {
-                let first_time = times.entry(access.0).or_insert_with(Instant::now);
+            for method in START_METHODS.into_iter().filter(|method| text.contains(method)) {
+                let first_time = times.entry(method).or_insert_with(Instant::now);
                 ensure!(first_time.elapsed() >= self.duration, "the request is dropped");
             }
             return Ok(());
@@ -124,7 +133,7 @@ impl ProxiedNode {
         Self::start_with_fault(database, options, FenceFault::DropSavedPosition, duration)
     }
 
-    /// Starts a node whose first call of each method times out.
+    /// Starts a node whose first call of each of [`START_METHODS`] times out.
     pub fn start_with_outage_of_each_method(
         database: &TestDatabase,
         options: &[&str],

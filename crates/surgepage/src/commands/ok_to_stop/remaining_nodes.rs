@@ -9,6 +9,9 @@ use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::page_server::{ServerStatus, WorkerStatus};
 use surgepage_protocol::{NodeId, ReplicaId, WorkerId};
 
+/// A worker with one of these serves, but needs the other copy for some pages.
+const READ_PROBLEMS: [&str; 2] = ["page_disk_unreadable", "page_replay_suspended"];
+
 /// What a node must have stored to count.
 #[derive(Clone, Copy, Default)]
 pub struct LogEnd {
@@ -143,7 +146,7 @@ impl RemainingNodes<'_> {
             self.remains_usable(NodeId::PageServer(id.server))
                 && check_worker(server, worker).is_ok()
                 && worker.checkpointed >= self.log_end.saved
-                && worker.problems.iter().all(|problem| problem.kind != "page_disk_unreadable")
+                && worker.problems.iter().all(|problem| !READ_PROBLEMS.contains(&&*problem.kind))
         })
     }
 
