@@ -275,9 +275,8 @@ impl Cluster {
             if world.draw_bool(self.server_fault_probability) {
                 let index = world.random.usize(..self.servers.len());
                 self.servers[index].inject_random_fault(world);
-                if self.servers[index].has_wrong_bytes {
-                    self.reader.corrupt_server_indexes.insert(index);
-                }
+                let corruption_end = &mut self.reader.corruption_ends[index];
+                *corruption_end = self.servers[index].get_wrong_bytes_end().max(*corruption_end);
             }
         }
     }

@@ -24,8 +24,6 @@ pub struct ServerMachine {
     pub id: WorkerId,
     index: usize,
     pub data_risk: DataRisk,
-    /// Whether its disk has returned wrong bytes or may do so, for which it refuses reads as corrupt.
-    pub has_wrong_bytes: bool,
     pub checker: WorkerChecker,
     /// Until then the process is paused or down.
     stopped_until: Duration,
@@ -51,7 +49,6 @@ impl ServerMachine {
             id,
             index,
             data_risk: DataRisk::draw_for_server(index, random),
-            has_wrong_bytes: false,
             checker: WorkerChecker::new(id, config.start_position),
             stopped_until: Duration::ZERO,
             store_config: StoreConfig {
@@ -92,7 +89,7 @@ impl ServerMachine {
             Fault::FailingReads => self.resource_faults.failing_reads = end_time,
             Fault::ArchiveOutage => self.resource_faults.archive_outage = world.now + 4 * duration,
             Fault::WrongBytes => {
-                (self.resource_faults.wrong_bytes, self.has_wrong_bytes) = (end_time, true)
+                self.resource_faults.wrong_bytes = end_time.max(self.resource_faults.wrong_bytes)
             }
             Fault::BadSectors => {
                 let file = [StoreFile::Images, StoreFile::Runs][world.random.usize(..2)];
@@ -142,6 +139,10 @@ impl ServerMachine {
 
     pub fn is_free_of_faults(&self, world: &World) -> bool {
         world.now >= self.stopped_until.max(self.resource_faults.get_end_time())
+    }
+
+    pub fn get_wrong_bytes_end(&self) -> Duration {
+        self.resource_faults.wrong_bytes
     }
 
     pub fn get_status(&self) -> Option<WorkerStatus> {

@@ -3,7 +3,6 @@
 
 mod channels;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -46,8 +45,8 @@ struct Read {
 pub struct SimulatedReader {
     /// The kind of random reads that it starts, if any.
     pub load: Option<Expectation>,
-    /// The servers whose disks may damage data, or have returned wrong bytes.
-    pub corrupt_server_indexes: BTreeSet<usize>,
+    /// Each server may refuse a read as corrupt only if that started before this time.
+    pub corruption_ends: Vec<Duration>,
     channels: Channels,
     hedge_policy: HedgePolicy,
     map: Arc<ShardMap>,
@@ -61,8 +60,9 @@ impl SimulatedReader {
         let (load, channels) =
             (Some(Expectation::RightAnswer), Channels::new(world.config.page_servers.len()));
         let (hedge_policy, map, reads, next_read_time) = Default::default();
-        let corrupt_server_indexes = damaged_server_index.into_iter().collect();
-        Self { load, corrupt_server_indexes, channels, hedge_policy, map, reads, next_read_time }
+        let mut corruption_ends = vec![Duration::ZERO; world.config.page_servers.len()];
+        damaged_server_index.inspect(|index| corruption_ends[*index] = Duration::MAX);
+        Self { load, corruption_ends, channels, hedge_policy, map, reads, next_read_time }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -242,6 +242,7 @@ impl SimulatedReader {
         let is_over = round.handle_replies(context, &mut read.slots, take_reply)
             || (now >= round.get_timer()
                 && round.handle_timer(context, &read.slots, &self.hedge_policy, now));
+        let start_time = world.convert_clock_time(read.deadline - READ_TIMEOUT, 1.0);
         for (error, server_index) in refusals {
             world.count_occurrence(match error {
                 ServiceError::NotYetReceived { received, .. } if target.position > received => {
@@ -255,9 +256,7 @@ impl SimulatedReader {
                 }
                 ServiceError::WrongServer { .. } => "refusal: wrong server",
                 ServiceError::Unavailable { .. } => "refusal: unavailable",
-                ServiceError::Corrupt { .. }
-                    if self.corrupt_server_indexes.contains(&server_index) =>
-                {
+                ServiceError::Corrupt { .. } if start_time < self.corruption_ends[server_index] => {
                     "refusal: damaged"
                 }
                 error => panic!(
