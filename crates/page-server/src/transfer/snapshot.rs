@@ -36,6 +36,10 @@ const CLUSTER_IDENTITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A short retention has this many checks, which also find the log that has expired.
 const MIN_CHECKS_PER_RETENTION: u32 = 4;
 
+/// How often a worker looks up its snapshots again, in case a manifest is lost.
+const LOOKUPS_PER_RETENTION: u32 = 7;
+const MAX_LOOKUP_INTERVAL: Duration = Duration::from_hours(1);
+
 /// The rate of a snapshot while the log is idle.
 const MIN_BYTES_PER_SECOND: f64 = 4e6;
 
@@ -61,6 +65,8 @@ struct Snapshotter {
     worker: WorkerHandle,
     min_distance_bytes: u64,
     check_interval: Duration,
+    lookup_interval: Duration,
+    last_lookup_time: Instant,
     /// Whether the store had pages when the process started. A shard without any snapshot is then
     /// due at once.
     has_old_pages: bool,
@@ -83,12 +89,15 @@ pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandl
     let Some(config) = &server.config.archive else { return };
     let min_distance_bytes = config.min_snapshot_distance.as_u64().max(1);
     let check_interval = IDENTITY_CHECK_INTERVAL.min(config.retention / MIN_CHECKS_PER_RETENTION);
+    let lookup_interval = MAX_LOOKUP_INTERVAL.min(config.retention / LOOKUPS_PER_RETENTION);
     let has_old_pages = worker.get_status().await.stored_page_count > 0;
     let mut snapshotter = Snapshotter {
         server,
         worker,
         min_distance_bytes,
         check_interval,
+        lookup_interval,
+        last_lookup_time: Instant::now(),
         has_old_pages,
         archive_id: None,
         adoption_time: Instant::now(),
@@ -128,6 +137,10 @@ impl Snapshotter {
         let map = self.server.cluster.shard_map.borrow().clone();
         self.poll_archive_identity(&map).await;
         self.retake_unverified_snapshots(&map).await?;
+        if self.last_lookup_time.elapsed() >= self.lookup_interval {
+            self.last_lookup_time = Instant::now();
+            self.replay_starts.clear();
+        }
         let shards = self.list_due_shards(&map).await;
         if shards.is_empty() {
             return Ok(());

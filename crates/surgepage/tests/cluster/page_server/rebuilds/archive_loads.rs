@@ -42,6 +42,23 @@ async fn expired_log_makes_a_snapshot_due_below_min_snapshot_distance() {
 }
 
 #[tokio::test]
+async fn snapshot_whose_manifest_is_lost_is_taken_again() {
+    let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |config| {
+        let archive = config.archive.as_mut().unwrap();
+        (archive.retention, archive.min_snapshot_distance) = (4 * SHORT_HISTORY, ByteSize::kb(100));
+    })
+    .await;
+    scenario.append_batch(&encode_write(PageId::new(2, 0), 0, &[1; 4096]).repeat(100)).await;
+    let directory = scenario.cluster.directory.path().join("archive/manifests");
+    for _ in 0..2 {
+        let path = wait_until("a manifest is written", async || {
+            Some(fs::read_dir(&directory).ok()?.next()?.unwrap().path())
+        });
+        fs::remove_file(path.await).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn new_archive_after_a_trim_needs_a_copy_of_every_shard() {
     let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |_| {}).await;
     scenario.append_until_log_is_trimmed().await;
