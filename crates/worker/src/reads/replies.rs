@@ -255,3 +255,21 @@ pub(super) fn convert_read_error(
         ReadError::Damaged | ReadError::RedoFailed => ServiceError::corrupt(error),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use surgepage_format::PageId;
+
+    use super::*;
+
+    #[test]
+    fn dropped_history_is_too_old_for_a_copy_and_retryable_for_a_client() {
+        for (kind, is_retryable) in [(ReadKind::History, false), (ReadKind::Client, true)] {
+            let request =
+                ReadRequest { token: 0, page_id: PageId::default(), position: Position(5), kind };
+            let error = ReadError::TooOld { oldest_readable: Position(10) };
+            let error = convert_page_error(error, &request, &Default::default(), Position(0));
+            assert_eq!(matches!(error, ServiceError::TooOld { .. }), !is_retryable, "{error}");
+        }
+    }
+}

@@ -224,13 +224,17 @@ async fn history_that_fills_memory_is_kept_while_the_archive_is_unreachable() {
         }
     };
     let mount_archive = async {
-        wait_until("memory has stopped the writer", async || {
-            let problems = scenario.client.get_cluster_status().await.problems;
-            problems.iter().any(|entry| entry.problem.kind == "resource_exhausted").then_some(())
+        // The server would drop history a second after it has replayed everything.
+        let mut last_change = (Position(0), Instant::now());
+        wait_until("history has stopped the writer for 3 s", async || {
+            let status = scenario.wait_for_status("it answers", |_| true).await;
+            assert_eq!(status.oldest_readable, Position(0));
+            if status.received != last_change.0 || status.applied < status.received {
+                last_change = (status.received, Instant::now());
+            }
+            (last_change.1.elapsed() > Duration::from_secs(3)).then_some(())
         })
         .await;
-        let status = scenario.wait_for_status("it answers", |_| true).await;
-        assert_eq!(status.oldest_readable, Position(0));
         fs::rename(&unmounted, &archive).unwrap();
     };
     let both = async { tokio::join!(write_batches, mount_archive) };
