@@ -218,7 +218,12 @@ async fn pages_survive_export_import_and_restore() {
 
 #[tokio::test]
 async fn lost_archive_is_replaced_online() {
-    let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
+    let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
+        shorten_intervals(config);
+        // The new archive then needs snapshots, although it starts with the log.
+        config.is_imported = None;
+    })
+    .await;
     let (client, mut history) = (cluster.connect(), PageHistory::new());
     let writer = client.open_writer().await.unwrap();
     history.append_records(&writer, 200_000).await;
