@@ -8,4 +8,4 @@
 - **Cost:** each write is up to 4 KiB longer, and a busy replica makes 50 more writes of 4 KiB a second, without a sync. Their effect on latency was not measured. Every release reads these segments.
 - **Remaining case:** the last write before a power loss, or with several damaged blocks those of the last 20 ms. A recycled segment has arbitrary old bytes, so a damaged sector of the last
   write cannot be told from one that the write did not reach. Only a second sync before each reply, or zeroing every segment, would show it. Taking every torn write for damage would stop the
-  log after an ordinary power loss.
+  log after an ordinary power loss. `damaged_last_write_is_reported` shows the case, and is expected to fail.

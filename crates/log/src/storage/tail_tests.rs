@@ -122,3 +122,13 @@ fn torn_write_is_no_damage() {
         assert!(recovered.entries.len() >= entry_count);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a damaged last write passes for a torn one")]
+fn damaged_last_write_is_reported() {
+    let mut scenario = Scenario::new(1);
+    scenario.writer.record_sync().unwrap();
+    scenario.append_entry(2 * BLOCK_BYTES);
+    let trust = scenario.recover_damaged_log(1, 0x33).vote.trust;
+    assert_eq!(trust, DiskTrust::Stale, "known issue: a damaged last write passes for a torn one");
+}

@@ -112,3 +112,24 @@ fn resent_batch_is_not_acknowledged_if_an_earlier_release_has_trimmed_it() {
     }
     assert!(matches!(resend_after_upgrade(b"three", true), Err(ServiceError::Invalid { .. })));
 }
+
+/// Every segment starts with a snapshot, for which commits wait.
+#[test]
+#[should_panic(expected = "known issue: idle sessions enlarge every segment's snapshot")]
+fn snapshot_with_a_full_table_of_idle_sessions_is_no_larger_than_a_large_batch() {
+    let mut state = LogState::new(Position(0));
+    let mut start = Position(1 << 36);
+    for writer in (1..=crate::MAX_SESSIONS as u64).map(WriterId) {
+        state.apply_control(ControlCommand::OpenWriter { writer, is_exclusive: false });
+        for sequence in 1..=64 {
+            let batch = Batch { writer, sequence, start, records: &[0; 40] };
+            state.apply_batch(&batch, surgepage_format::mix_bits(start.0) as u32);
+            start = batch.get_end();
+        }
+    }
+    let byte_count = crate::encode_postcard(&state).len();
+    assert!(
+        byte_count <= 1 << 20,
+        "known issue: idle sessions enlarge every segment's snapshot, to {byte_count} bytes"
+    );
+}

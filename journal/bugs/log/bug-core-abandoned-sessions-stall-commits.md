@@ -1,0 +1,7 @@
+# Sessions of crashed clients stall commits at each log segment (open)
+
+- **Found by:** a model testing the core on real processes.
+- **Symptom:** with 4,090 abandoned sessions of 64 appends each, the slowest append of each 32 MiB took about 80 ms instead of 10, on three shared CPUs. No answer was wrong.
+- **Cause:** each segment starts with the whole state, which a replica encodes under its lock and writes before the next entry. A full table of such sessions makes that 6.2 MB, even without holders. It was not profiled.
+- **Not fixed.** Dropping an idle session's results would turn a late retry into an unknown outcome. A fix needs a new format: a snapshot in only some segments, or appends that tell which results the client has.
+- **Test:** `snapshot_with_a_full_table_of_idle_sessions_is_no_larger_than_a_large_batch`, which is expected to fail.
