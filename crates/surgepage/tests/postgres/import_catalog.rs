@@ -223,3 +223,22 @@ fn import_refuses_a_shortened_relation_file() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: the import accepts a shortened table")]
+fn import_refuses_a_shortened_table_without_an_index_or_statistics() {
+    let Some(installation) = Installation::find_for_test() else {
+        panic!("known issue: the import accepts a shortened table, which needs PostgreSQL to show")
+    };
+    let settings = ["fsync = off", "autovacuum = off"];
+    let mut server = TemporaryServer::start_new(&installation, &settings).unwrap();
+    let script =
+        "create table t as select generate_series(1, 9000); select pg_relation_filepath('t')";
+    let path = server.data_directory.join(server.endpoint.run_sql(script).unwrap());
+    server.stop().unwrap();
+    fs::File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
+    assert!(
+        Backup::open(&server.data_directory).is_err(),
+        "known issue: the import accepts a shortened table"
+    );
+}
