@@ -425,6 +425,7 @@ impl Election {
                 state,
                 lag_bytes: node.lag_bytes,
                 is_successor: self.successor == Some(id),
+                report_time: node.report_time,
                 report_age: self.clock - node.report_time,
             }
         };

@@ -271,7 +271,10 @@ pub struct NodeEntry {
     pub lag_bytes: u64,
     /// Whether it would be the first to replace the primary.
     pub is_successor: bool,
-    /// The time since that report.
+    /// When that report arrived, in the leader's own clock. A leader of release 0.3.0 omits it.
+    #[serde(default)]
+    pub report_time: Duration,
+    /// The time since then.
     #[serde(default)]
     pub report_age: Duration,
 }

@@ -12,9 +12,8 @@ use surgepage_protocol::control::failover::{
 use super::nodes::POLL_INTERVAL;
 use crate::arguments::{ClientArguments, OutputArguments};
 
-/// The leader's clock and a node's measurement of a hang each understate a silence by less than half
-/// of this.
-const SILENCE_MARGIN: Duration = Duration::from_millis(500);
+/// A node reports a hang of its database after less than this.
+const HANG_DETECTION_TIME: Duration = Duration::from_millis(500);
 
 /// Make a node with --role auto the primary, from any machine
 ///
@@ -52,16 +51,20 @@ pub async fn run(Arguments { name, client, output }: Arguments) -> anyhow::Resul
 }
 
 async fn change_primary(client: &Client, request: &Switchover) -> anyhow::Result<NodeState> {
-    let start_time = Instant::now();
+    let (start_time, mut previous_report_time) = (Instant::now(), None);
     loop {
         client.call_leader(request).await?;
         let elapsed_time = start_time.elapsed();
         let mut nodes = client.call_leader(&ListNodes {}).await?.nodes.into_iter();
-        if let Some(NodeEntry { state, report_age, .. }) =
+        if let Some(NodeEntry { state, report_time, .. }) =
             nodes.find(|node| node.state.role == NodeRole::Primary)
         {
             let is_new_primary = state.writer > Some(request.replaced_writer);
-            let has_answered = report_age + state.hang_duration + SILENCE_MARGIN <= elapsed_time;
+            let previous_time = previous_report_time.replace(report_time);
+            let has_answered = previous_time
+                .is_some_and(|time| time != report_time || time.is_zero())
+                && elapsed_time >= HANG_DETECTION_TIME
+                && state.hang_duration.is_zero();
             let is_chosen = [&state.name, &state.address].contains(&&request.name);
             if is_chosen && (is_new_primary || has_answered) {
                 return Ok(state);
