@@ -4,6 +4,7 @@
 //! A background task polls every log replica. If no majority answers, it asks page servers where
 //! the replicas have moved.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -24,6 +25,9 @@ use crate::client::{SharedState, retry_until_timeout, run_in_task};
 use crate::knowledge::{READER_POLL_INTERVAL, find_majority_epoch};
 use crate::reporting::send_reports;
 use crate::{Client, ClientError};
+
+/// Only a client that reads follows the shard map by itself, so the probes of page servers refresh it.
+const PROBED_MAP_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The interval while calls to the log fail.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -197,11 +201,33 @@ impl Client {
             if router.get_cached_routes().is_none() && router.fetch_shard_map().await.is_err() {
                 return false;
             }
+            router.refresh_in_background(PROBED_MAP_LIFETIME);
             let servers = router.sample_servers(SEARCHED_SERVER_COUNT);
             let calls = servers.iter().map(|channel| channel.call(&GetLogView {}));
             FuturesUnordered::from_iter(calls).any(|reply| async move { reply.is_ok() }).await
         };
         timeout(self.timeout, Box::pin(probe)).await.unwrap_or(false)
+    }
+
+    /// Returns whether a server of every shard answers within the client's timeout.
+    pub async fn probe_all_shards(&self) -> bool {
+        let probe = async {
+            let routes = self.shared.router.load_routes().await.ok()?;
+            self.shared.router.refresh_in_background(PROBED_MAP_LIFETIME);
+            let channels = routes.workers.iter().map(|(id, worker)| (id.server, &worker.channel));
+            let calls = BTreeMap::from_iter(channels).into_iter().map(|(id, channel)| async move {
+                channel.call(&GetLogView {}).await.ok().map(|_| id)
+            });
+            let (mut replies, mut live_servers) =
+                (FuturesUnordered::from_iter(calls), BTreeSet::new());
+            for copies in &routes.copy_sets {
+                while !copies.iter().any(|worker| live_servers.contains(&worker.id.server)) {
+                    live_servers.extend(replies.next().await?);
+                }
+            }
+            Some(())
+        };
+        timeout(self.timeout, Box::pin(probe)).await == Ok(Some(()))
     }
 
     /// Runs `call` to the log. After a refused handshake it runs it once more if a replica has

@@ -12,7 +12,7 @@ use std::time::Duration;
 use surgepage_format::Position;
 use surgepage_protocol::control::failover::{
     Directive, Fence, FenceCondition, MIN_FAILOVER_AFTER, MIN_STORAGE_TIMEOUT, NodeEntry, NodeList,
-    NodeReport, NodeRole, NodeState, Switchover,
+    NodeReport, NodeRole, NodeState, Reachability, Switchover,
 };
 use surgepage_protocol::control::problem::{Impact, Problem};
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -64,8 +64,8 @@ struct Tenure {
     activity_time: Duration,
     /// Its silence under earlier leaders, until it shows any activity.
     earlier_silence: Duration,
-    /// For how long no page server has answered it.
-    storage_silence: Duration,
+    /// Its last [`NodeState::list_reachabilities`].
+    reachabilities: [Reachability; 2],
     /// Until its database opens, its position and since when it has been there.
     takeover_progress: Option<(Position, Duration)>,
     /// How many of its predecessors have consecutively never opened.
@@ -97,8 +97,8 @@ impl Tenure {
     /// Takes a report of the holder.
     fn record_state(&mut self, now: Duration, state: &NodeState) {
         let timeout = state.candidacy.as_ref().map(|candidacy| candidacy.failover_after);
-        (self.failover_after, self.storage_silence) =
-            (Some(timeout.unwrap_or_default()), state.storage_silence);
+        (self.failover_after, self.reachabilities) =
+            (Some(timeout.unwrap_or_default()), state.list_reachabilities());
         self.unreported_append_time = None;
         let progress = self.takeover_progress.filter(|(position, _)| *position == state.position);
         self.takeover_progress =
@@ -137,13 +137,15 @@ impl Tenure {
         failover_after.max(self.failover_after.unwrap_or_default()).max(MIN_FAILOVER_AFTER)
     }
 
-    /// Returns whether page servers have long answered `candidate`, whose timeout is
-    /// `failover_after`, but not the holder.
+    /// Returns whether page servers, or a copy of every shard, have long answered `candidate`, whose
+    /// timeout is `failover_after`, but not the holder.
     fn lacks_storage(&self, candidate: &NodeState, failover_after: Duration) -> bool {
-        let difference = self.storage_silence.saturating_sub(candidate.storage_silence);
+        let timeout = self.select_timeout(failover_after).max(MIN_STORAGE_TIMEOUT);
+        let mut pairs = self.reachabilities.into_iter().zip(candidate.list_reachabilities());
         !self.has_ended()
-            && difference.min(candidate.storage_uptime)
-                >= self.select_timeout(failover_after).max(MIN_STORAGE_TIMEOUT)
+            && pairs.any(|(own, other)| {
+                own.silence.saturating_sub(other.silence).min(other.uptime) >= timeout
+            })
     }
 }
 
@@ -518,7 +520,7 @@ impl Election {
             // The lag of current nodes is ignored, so that the successor stays the same.
             let position = (!is_current).then_some(state.position);
             (
-                state.storage_silence < MIN_STORAGE_TIMEOUT,
+                state.list_reachabilities().map(|own| own.silence < MIN_STORAGE_TIMEOUT),
                 repeated_node == Some(id),
                 is_current,
                 priority,

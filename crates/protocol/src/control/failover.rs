@@ -141,12 +141,31 @@ pub struct NodeState {
     pub storage_silence: Duration,
     /// For how long page servers had answered it without a gap, before that silence.
     pub storage_uptime: Duration,
+    /// The same for a copy of every shard. Only a candidate or the holder of a session measures it.
+    pub shard_reachability: Reachability,
     /// The exclusive session that it holds.
     pub writer: Option<WriterId>,
     /// Present if it takes part in elections.
     pub candidacy: Option<Candidacy>,
     /// Whether it obeys [`NodeReply::requests_shutdown`], which release 0.3.0 does not.
     pub accepts_shutdown_request: bool,
+}
+
+impl NodeState {
+    /// Returns how it reaches any page server, and how it reaches every shard.
+    pub fn list_reachabilities(&self) -> [Reachability; 2] {
+        let storage = Reachability { silence: self.storage_silence, uptime: self.storage_uptime };
+        [storage, self.shard_reachability]
+    }
+}
+
+/// The results of a node's periodic probe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reachability {
+    /// The time since its last success.
+    pub silence: Duration,
+    /// For how long it had succeeded without a gap, before that silence.
+    pub uptime: Duration,
 }
 
 /// A node's terms in an election.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use surgepage_client::PageId;
-use surgepage_local_cluster::NodeId;
+use surgepage_local_cluster::{ClusterLayout, NodeId};
+use surgepage_protocol::control::archive::ChangeServers;
 use surgepage_protocol::control::node::{InjectFault, InjectedFault, PeerKind, ProbeNode};
 use surgepage_protocol::{ReplicaId, ServerId, WorkerId};
 
@@ -102,6 +103,37 @@ async fn probe_names_the_replicas_that_a_node_cannot_reach() {
         );
         let mut probes = [replica_probe, server_probe].into_iter().map(Result::unwrap);
         probes.all(|probe| probe.link_failures.into_keys().eq([2, 9].map(ReplicaId))).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn shard_probe_fails_once_a_shard_has_no_copy_that_answers() {
+    let layout = ClusterLayout { page_server_count: 3, ..ClusterLayout::default() };
+    let cluster = TestCluster::start_with(layout, |_| {}).await;
+    let client = cluster.connect();
+    let copies = client.get_shard_map().await.unwrap().shards[0].serving.clone();
+    for (copy, expected) in copies.into_iter().zip([true, false]) {
+        cluster.kill(NodeId::PageServer(copy.server));
+        assert_eq!(client.probe_all_shards().await, expected);
+        assert!(client.probe_page_servers().await);
+    }
+}
+
+#[tokio::test]
+async fn shard_probe_follows_the_shard_map() {
+    let cluster =
+        TestCluster::start_with(ClusterLayout::default(), |config| config.copies = 1).await;
+    let (probing_client, client) = (cluster.connect(), cluster.connect());
+    assert!(probing_client.probe_all_shards().await);
+    client.call_leader(&ChangeServers::Drain(ServerId(0))).await.unwrap();
+    wait_until("the drained server holds no shard", async || {
+        client.call_leader(&ChangeServers::Remove(ServerId(0))).await.ok()
+    })
+    .await;
+    cluster.kill(SERVERS[0]);
+    wait_until("the probe succeeds", async || {
+        probing_client.probe_all_shards().await.then_some(())
     })
     .await;
 }

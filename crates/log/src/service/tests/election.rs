@@ -262,6 +262,21 @@ fn primary_without_page_servers_is_replaced_only_by_a_node_that_has_long_had_the
 }
 
 #[test]
+fn primary_without_some_shard_is_replaced_only_by_a_node_that_has_long_had_all() {
+    // The seconds of the silence and the uptime of node 3. A node of release 0.3.0 states neither.
+    for (seconds, expected) in [([0, 60], true), ([8, 60], false), ([0, 1], false), ([0, 0], false)]
+    {
+        let mut scenario = Scenario::start();
+        for (id, seconds) in [(1, [9, 60]), (2, [9, 60]), (3, seconds)] {
+            let [silence, uptime] = seconds.map(Duration::from_secs);
+            scenario.get_state(id).shard_reachability = Reachability { silence, uptime };
+        }
+        let nominees = scenario.wait_for_nominees(FAILOVER_AFTER);
+        assert_eq!(nominees, expected.then(|| (vec![3], 0)), "{seconds:?}");
+    }
+}
+
+#[test]
 fn node_that_hangs_after_its_fence_is_replaced_and_its_successor_gets_longer() {
     let mut scenario = Scenario::start();
     scenario.reports.remove(&1);

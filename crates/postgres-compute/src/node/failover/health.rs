@@ -12,11 +12,12 @@ use std::time::{Duration, Instant, SystemTime};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use surgepage_postgres_preload::message::SERVING_DEADLINE_PATH;
+use surgepage_protocol::control::failover::Reachability;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::time::sleep;
 
-use super::Member;
+use super::member::{Member, Run};
 use crate::error::Result;
 use crate::node::postmaster::is_postmaster_ready;
 use crate::node::{NodeContext, Role};
@@ -29,6 +30,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const STORAGE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Each of these probes calls every page server.
+const SHARD_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A longer silence of the page servers ends their uptime.
 const STORAGE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// PostgreSQL answers this before it authenticates, and logs no error if the connection then ends.
@@ -50,18 +53,22 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
             has_probe_answer.store(true, Relaxed);
         }
     };
+    let client = context.client.with_timeout(STORAGE_PROBE_TIMEOUT);
     let send_storage_probes = async {
-        let client = context.client.with_timeout(STORAGE_PROBE_TIMEOUT);
         loop {
             if client.probe_page_servers().await {
-                context.member.update_run(|run| {
-                    let gap = std::mem::take(&mut run.storage_silence);
-                    let is_continuous = gap <= STORAGE_PROBE_TIMEOUT;
-                    run.storage_uptime =
-                        if is_continuous { run.storage_uptime + gap } else { Duration::ZERO };
-                });
+                context.member.update_run(|run| record_success(&mut run.storage_reachability));
             }
             sleep(STORAGE_PROBE_INTERVAL).await;
+        }
+    };
+    let measures_shards = |run: &Run| context.member.failover.is_some() || run.writer.is_some();
+    let send_shard_probes = async {
+        loop {
+            if measures_shards(&context.member.get_run()) && client.probe_all_shards().await {
+                context.member.update_run(|run| record_success(&mut run.shard_reachability));
+            }
+            sleep(SHARD_PROBE_INTERVAL).await;
         }
     };
     let sample_progress = async {
@@ -84,7 +91,8 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
                 .max(probe_age.saturating_sub(PROBE_INTERVAL));
             context.member.update_run(|run| {
                 run.hang_duration = hang_duration;
-                run.storage_silence += if measures_storage { step } else { Duration::ZERO };
+                run.storage_reachability.silence += step * measures_storage.into();
+                run.shard_reachability.silence += step * measures_shards(run).into();
             });
             let run = context.member.get_run();
             if let Some((deadline, postmaster_id)) = run.serving_deadline.zip(run.postmaster_id)
@@ -101,9 +109,15 @@ pub async fn monitor_server(context: Arc<NodeContext>, socket_path: PathBuf) -> 
     tokio::select! {
         result = send_probes => result,
         result = send_storage_probes, if measures_storage => result,
+        result = send_shard_probes => result,
         result = sample_progress => result,
         result = complete_shutdown(&context) => result,
     }
+}
+
+fn record_success(Reachability { silence, uptime }: &mut Reachability) {
+    let gap = std::mem::take(silence);
+    *uptime = if gap <= STORAGE_PROBE_TIMEOUT { *uptime + gap } else { Duration::ZERO };
 }
 
 /// Makes a fast shutdown of one that the agent has not requested. A smart shutdown refuses new sessions

@@ -15,7 +15,8 @@ use surgepage_postgres_preload::message::ServerPhase;
 use surgepage_protocol::WriterId;
 use surgepage_protocol::control::failover::{
     Candidacy, Directive, FenceCondition, GetLastFence, MAX_TEXT_BYTES, MIN_STORAGE_TIMEOUT,
-    NodeReply, NodeReport, NodeRole, NodeState, REPORT_INTERVAL, ReadNodeReport, Resignation,
+    NodeReply, NodeReport, NodeRole, NodeState, REPORT_INTERVAL, Reachability, ReadNodeReport,
+    Resignation,
 };
 use tokio::sync::watch;
 
@@ -76,8 +77,8 @@ pub(in crate::node) struct Run {
     /// Until then, no other node has replaced it for its silence.
     pub serving_deadline: Option<Instant>,
     pub hang_duration: Duration,
-    pub storage_silence: Duration,
-    pub storage_uptime: Duration,
+    pub storage_reachability: Reachability,
+    pub shard_reachability: Reachability,
 }
 
 /// What a node's metrics show.
@@ -296,8 +297,9 @@ impl Member {
             role: run.find_role(),
             position: run.find_position().unwrap_or_default(),
             hang_duration: run.hang_duration,
-            storage_silence: run.storage_silence,
-            storage_uptime: run.storage_uptime,
+            storage_silence: run.storage_reachability.silence,
+            storage_uptime: run.storage_reachability.uptime,
+            shard_reachability: run.shard_reachability,
             writer: run.writer,
             candidacy,
             accepts_shutdown_request: true,
