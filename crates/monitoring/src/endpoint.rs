@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -19,9 +20,9 @@ use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::page_server::GetServerStatus;
 use surgepage_protocol::control::problem::Problem;
 use surgepage_protocol::{NodeId, WorkerId};
-use surgepage_transport::{HttpsAcceptor, SocketTasks};
+use surgepage_transport::{HttpsAcceptor, SocketTasks, resolve_own_address};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
 
 use crate::metrics::NodeSnapshot;
 use crate::readiness::{find_disk_majority_problem, probe_node};
@@ -60,12 +61,25 @@ async fn fetch_snapshot(client: &Client, node: NodeId) -> Result<NodeSnapshot, C
     })
 }
 
+/// Listens so that other machines reach the HTTP endpoint at `address`.
+pub async fn bind_endpoint(config: &ClusterConfig, address: &str) -> io::Result<TcpListener> {
+    TcpListener::bind(&*list_listen_addresses(config, address).await?).await
+}
+
+async fn list_listen_addresses(
+    config: &ClusterConfig,
+    address: &str,
+) -> io::Result<Vec<SocketAddr>> {
+    let first_address = resolve_own_address(config, address).await?;
+    Ok([first_address].into_iter().chain(lookup_host(address).await?.skip(1)).collect())
+}
+
 /// Serves the endpoint of `node` on a new thread until the process exits. It does nothing if the
 /// node has no `metrics_address`.
 pub fn spawn_endpoint(config: &ClusterConfig, node: NodeId) -> io::Result<()> {
     let Some(address) = find_metrics_address(config, node) else { return Ok(()) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = runtime.block_on(TcpListener::bind(address)).map_err(|error| {
+    let listener = runtime.block_on(bind_endpoint(config, address)).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on metrics_address {address}: {error}"))
     })?;
     let is_loopback = listener.local_addr()?.ip().is_loopback();
@@ -209,4 +223,18 @@ fn build_response(answer: Answer) -> Response<String> {
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// To the configuration, `127.1` is a name. The C library resolves it to 127.0.0.1.
+    #[tokio::test]
+    async fn own_name_that_resolves_to_loopback_listens_on_every_interface() {
+        for (address, expected) in [("127.1:9400", "0.0.0.0"), ("127.0.0.1:9400", "127.0.0.1")] {
+            let addresses = list_listen_addresses(&ClusterConfig::default(), address).await;
+            assert_eq!(addresses.unwrap()[0].ip().to_string(), expected);
+        }
+    }
 }

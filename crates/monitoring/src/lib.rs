@@ -8,5 +8,5 @@ pub mod readiness;
 pub mod top;
 pub mod warning_log;
 
-pub use endpoint::{Answer, serve_endpoint, spawn_endpoint};
+pub use endpoint::{Answer, bind_endpoint, serve_endpoint, spawn_endpoint};
 pub use node_prober::NodeProber;

@@ -44,7 +44,7 @@ pub use connector::Connector;
 pub use descriptors::{SocketTasks, request_reserved_connections};
 pub use error::TransportError;
 pub use https::HttpsAcceptor;
-pub use listener::Listener;
+pub use listener::{Listener, resolve_own_address};
 pub use preamble::Endpoint;
 pub use reader::FrameReader;
 pub use segment_counts::UploadState;

@@ -117,18 +117,25 @@ async fn resolve_first_address(address: &str) -> io::Result<SocketAddr> {
     lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable.into())
 }
 
-/// Debian and Ubuntu resolve a machine's own name to a loopback address, which no other machine
-/// reaches. A node with such an `address` listens on every interface instead.
 async fn find_listen_address(
     config: &ClusterConfig,
     node: &NodeConfig<'_>,
 ) -> io::Result<SocketAddr> {
-    let (mut address, host) =
-        (resolve_first_address(node.listen_address).await?, parse_host(node.address));
-    if node.listen_address != node.address
-        || !address.ip().is_loopback()
-        || host.is_none_or(is_loopback_host)
-    {
+    if node.listen_address == node.address {
+        resolve_own_address(config, node.address).await
+    } else {
+        resolve_first_address(node.listen_address).await
+    }
+}
+
+/// Returns where to listen so that other machines connect to `own_address`. Debian and Ubuntu resolve
+/// a machine's own name to a loopback address, which then stands for every interface.
+pub async fn resolve_own_address(
+    config: &ClusterConfig,
+    own_address: &str,
+) -> io::Result<SocketAddr> {
+    let (mut address, host) = (resolve_first_address(own_address).await?, parse_host(own_address));
+    if !address.ip().is_loopback() || host.is_none_or(is_loopback_host) {
         return Ok(address);
     }
     // If other hosts' names are loopback too, they are aliases, whose nodes may have the same port.

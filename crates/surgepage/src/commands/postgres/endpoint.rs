@@ -3,14 +3,18 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use surgepage_client::ClusterConfig;
 use surgepage_monitoring::metrics::ComputeSnapshot;
-use surgepage_monitoring::{Answer, serve_endpoint};
+use surgepage_monitoring::{Answer, bind_endpoint, serve_endpoint};
 use surgepage_postgres_compute::{Member, MemberStatus};
-use tokio::net::TcpListener;
 
 /// Serves `address` on the node's own thread, so that a node that cannot commit fails its checks.
-pub async fn start_endpoint(address: &str, member: Arc<Member>) -> anyhow::Result<()> {
-    let listener = TcpListener::bind(address).await;
+pub async fn start_endpoint(
+    config: &ClusterConfig,
+    address: &str,
+    member: Arc<Member>,
+) -> anyhow::Result<()> {
+    let listener = bind_endpoint(config, address).await;
     let listener =
         listener.with_context(|| format!("cannot listen on --http-address {address}"))?;
     tokio::spawn(serve_endpoint(listener, None, move |path| answer_request(path, member.clone())));

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use surgepage_client::ClusterConfig;
 use surgepage_config::parse_host;
 use surgepage_postgres_compute::{FailoverOptions, Member};
 use surgepage_protocol::control::failover::MIN_FAILOVER_AFTER;
@@ -49,6 +50,7 @@ impl MemberArguments {
     /// Creates the member of a node with these `--listen`, `--port` and `--dir`, and its endpoint.
     pub async fn create_member(
         &self,
+        config: &ClusterConfig,
         listen: &str,
         port: u16,
         directory: &Path,
@@ -68,7 +70,7 @@ impl MemberArguments {
         let member =
             Member::new(name, address, failover).map_err(|error| UsageError(error.to_string()))?;
         if let Some(address) = &self.http_address {
-            start_endpoint(address, member.clone()).await?;
+            start_endpoint(config, address, member.clone()).await?;
         }
         Ok(member)
     }

@@ -103,7 +103,7 @@ async fn run_node(arguments: Arguments) -> anyhow::Result<()> {
         (None, false) => Role::Primary,
     };
     let timeout = timeout.map(Into::into);
-    let member = member_arguments.create_member(&listen, port, &directory).await?;
+    let member = member_arguments.create_member(&config, &listen, port, &directory).await?;
     let options = NodeOptions {
         member,
         directory,
