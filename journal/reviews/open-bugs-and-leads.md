@@ -7,16 +7,42 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 
 | Bug | Cause | What a fix needs |
 |---|---|---|
-| A foreign store of 0.1.0 | See ../bugs/archive/bug-backup-known-j8-foreign-store.md. | No fix is possible if every copy is foreign. |
 | A late segment refuses a new epoch | The replicas cannot tell it from the upload of old replicas that still acknowledge appends, whose records the refusal keeps. | A decision to drop archived records. [The options](../design/archive/origins.md#a-segment-that-precedes-the-change-of-the-owner) were rejected. |
-| The other known issues with a test | Their rows give it. | No fix was attempted. |
 | History that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A truncation behind its writer's batches | No reserve holds a writer's whole window (../bugs/log/bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
 | A refused stream | The removed segment is the only proof against a diverged clone (../bugs/postgres/bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
+| A shortened table | Nothing but the manifest records its length (../bugs/postgres/bug-import-accepts-shortened-file.md). | A refusal of every backup without a manifest. |
+| A damaged last write | Recycled segments have arbitrary old bytes. With several damaged blocks, the last 20 ms are affected. | A second sync for each commit, or zeroed segments. |
+| Abandoned sessions | Each segment's snapshot has every session's results and checksums, up to 6.2 MB. | A change of the snapshot's format. |
+| Unread replies of the archive reader | `read_requests` in page-server/src/archive_reads/mod.rs sets no backlog limit, and a page's permit ends when its reply is queued. | A `BacklogLimit`, and permits that last until the frame is sent. |
+| Its pipelined requests | The same loop spawns a task for each frame, faster than they run. | A count before the spawn, as a worker has. |
+| Its missing error frame | The caller of that loop only logs the error. | The worker's handling. |
+| Truncations in the archive's index | `write_run` in archive/src/page_index/build.rs holds about 230 bytes for each, and writes them as one root. A job reserves at most 64 MiB for a run of any level. | Sorted, paged entries by file. |
+| A host's cap | `find_cap` in log/src/annotations.rs returns the first matching name. | Charging every matching cap. |
+| The other known issues with a test | Their rows give it. | Unknown. |
+
+No fix was attempted for the archive reader, the index's truncations or the host's cap. The reader's three tests pass at a worker's endpoint,
+the cap's test passes without the host's cap, and at a limit of 128 MiB a log of page records peaked at 94 MiB, where one of truncations had 109 before the job and 203 after it.
 
 ## Open bugs without a deterministic test
 
-These need a real device, a shaped link, dedicated cores or many machines, and were not run again.
+A model reproduced these on real processes. No fix was attempted.
+
+| Bug | Cause | What a fix needs |
+|---|---|---|
+| btrfs | It copies on write, and frees only wholly unreferenced extents (worker/src/store_io.rs, disk_space.rs). | `FS_NOCOW_FL` and smaller preallocation, or a refusal of new directories. |
+| Blocks above 8 KiB | Linux frees only whole blocks, and the budget omits free slots that are still allocated. | Counting those slots, or a refusal. |
+| Log tails of queued reads | A read clones the tail before it waits for a permit, and outlives its client (page-server/src/archive_reads/session.rs). | Taking the tail after the permit, and dropping expired reads. |
+| Old reads of small segments | Up to 64 downloads each get a thread, whose glibc arena keeps about 1.8 MB. | A limit on blocking threads or arenas. |
+| Thousands of writers | Their polls delay the probes, and each change of the route drops every connection (client/src/log_service.rs). | One leader watcher for each client. |
+| One load for each peer | worker/src/transfer/loader/sources.rs checks one peer, and loads its shards alone. | A new survey before each load. |
+| The old size of a sparse file | `scan_for_file_size` decodes every run since the snapshot, on every worker. | A cache of sizes, or an index of written stripes. |
+| The metadata copy | Only `compute_capacity` in log-server/src/disk.rs subtracts it from the quota. | The same quota in `allocate_file` and `exceeds_quota`. |
+
+[The remedies for forked logs](../design/log/forks-outside-the-fault-model.md) were rejected on paper. A move that waited longer than 30 s for a page could never drain a server with a lost one.
+No fix is possible if every copy is a foreign store of 0.1.0 (../bugs/archive/bug-backup-known-j8-foreign-store.md).
+
+The following need a real device, a shaped link, dedicated cores or many machines, and were not run again.
 
 - The rated load does not hold (../measurements/rated-load.md). One run on a starved host failed 3.5 million reads.
 - With one relay's link capped, 150 servers had 2.8 s of pushback (../measurements/where-the-time-goes-on-many-machines.md).
@@ -26,17 +52,48 @@ These need a real device, a shaped link, dedicated cores or many machines, and w
 
 Most come from reading the fixes, and none has an expected-failure test.
 
-- A server of 0.1.0 that was killed just after a load from the archive reports a false `store_diverged` after its upgrade (../bugs/store/bug-upgrade-refuses-store-with-old-lineage.md).
-- A persistent writer's batch that fits in no index waits without a limit. One small in-sync copy is enough for that.
+### Log and clients
+
+- Unless a page server shows otherwise, a forced recovery keeps the survivor's uncommitted tail, so a batch that was refused as a conflict can become saved. `--accept-loss-after` accepts any position up to the survivor's end.
+- An open writer of a later epoch is no evidence against older disks. `OpenedWriter` and `ConfirmAppend` could carry the epochs.
+- A page server of a sibling epoch, from two recoveries of one log, stops a rebooted log only while it reports and is in the shard map.
+- A replica that followed older disks which acknowledged records does not leave by itself; `status` names the steps.
+- A replica whose snapshot is ahead of the surviving log keeps the lost log's leases and overrides. `SlowCpu` hides the other causes of a handover.
+- `ok-to-stop` does not wait for a wiped replica's metadata copy, and a metadata object above 32 MiB cannot come from a peer.
+- A leader with `copies = 1` on a log that may be trimmed keeps two copies without a warning, and its next start is refused. With `copies = 1` and `no_archive`, a full log stops writes by design.
+- `OutcomeUnknown` from a `close` that times out precedes the session's end, which is retried for 60 s.
+- A read through the client at `transaction.position` is not tied to the attempt's epoch if another thread accepts a new one. That attempt is never committed.
+- Under a read cap, a call that a signal handler suspends inside the pacer delays other reads until the handler returns.
+- A daemon thread that runs a `__del__` or an `__index__` inside a native call at Python's exit could still abort it.
+- Clients of earlier releases keep their bugs.
+
+### Page servers
+
+- A dead last in-sync copy with a memory limit stops writers until the other copy serves.
+- A worker's new copies serve only when it has loaded all of them, so earlier moves to it lengthen a repair.
+- Under `no_archive`, a target that reports but cannot reach its source holds the trim position (log/src/service/reports.rs).
+- A hot page's replay waits for the disk once for each run. Prefetching would raise the admitted rate.
+- A whole segment from S3 may exceed `memory_limit`.
+
+### Archive
+
 - `archive position` can refuse the 1 to 2 s after a follower's pause.
-- Under `no_archive`, a forced recovery behind the page servers is refused until a lost log disk returns.
-- `log force-recover` needs an upgraded survivor.
-- A repair starts only after one leader has seen a server's silence for all of `rereplication_timeout`, so more frequent elections postpone it.
-- A stock standby stops for good if its primary, stock or not, crashes in a segment's last bytes. docs/postgres.md has the remedy.
-- Nodes of earlier releases state no fixed settings, so theirs are not compared.
-- Nothing stops the old process of a replaced log replica if any replica runs an earlier release. A replaced page server process of 0.1.0 states no incarnation. Clients of earlier releases keep their bugs.
-- A process that keeps growing takes the disk space that a page server frees, so writes stay stopped. With `copies = 1` and `no_archive`, a full log stops writes by design.
-- `memory_limit` can still be passed by one page's whole history during its repair, and perhaps by a whole segment from S3. A replica queues up to 250 MB of one position for each subscriber.
+- A deletion that the object store applies after a branch was created again on that URL removes one of its objects. Reads then fail.
+- A late write of `ages-current`, during a pass that cannot write, could admit a pin of an expiring position.
+- The scrub reports damaged objects of PostgreSQL's metadata, but not lost ones. A bucket's replica that lacks a chunk of a user's file is not handled.
+- A branch that `branch detach` of 0.3.0 left with a damaged copy keeps its pin, but is not copied again.
+- Each retention pass lists every expired directory of a versioned bucket. A lost `import-complete` closes the archive, and its remedy needs the import's source.
+- archive/src/page_index/build.rs and sorted_log.rs scan a list of truncations for each file.
+
+### PostgreSQL
+
+- A base backup of a stock server before 18.7 can be wrong if its checkpoint overlaps a `ROLLBACK PREPARED` or the creation of a multixact.
+- `end-stream` detects only an empty relation file, since the import's checks would lengthen the downtime. After `--accept-loss`, an unlogged `bloom` index needs `REINDEX`.
+- A branch's subscription that gets its own slot, and is enabled or dropped while the source still copies a table, uses or drops the source's synchronization slot.
+- A client can see a transaction id before it is saved: through `xmin`, or in a pipeline outside a transaction block.
+- A `'latest'` session whose advisory lock blocks a session that blocks replay gets 57014 and not 40001. `SET ROLE` after a failed wait uses the old catalog.
+- A promotion keeps most settings that need a restart at their values from the node's start, as a stock standby does.
+- `/primary` ignores a database's or a role's `default_transaction_read_only`. `/primary` and `/replica` return 200 if only some shards are unreachable.
 
 ## The review of the TLS code
 
@@ -49,11 +106,9 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ### Log and clients
 
-These describe delays, refusals or false warnings, and none a lost record or a wrong answer.
-
 - On a link below about 2.6 MB/s, the batches before a truncation may be refused before it arrives, on every attempt.
 - The 256 KiB that pass once a disk's reserve is gone are renewed by each new leader.
-- 4,096 sessions add about 3 MB to the log's snapshot, which was not tried on a full log.
+- 4,096 sessions add up to 6.2 MB to the log's snapshot, which was not tried on a full log.
 - Seen: under a write cap, a small writer waited 51 s behind four large ones.
 - A leader that misses the 0.4 s of its writers' partition reports stays, and they append through a follower until the partition ends.
 - Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.
@@ -61,22 +116,42 @@ These describe delays, refusals or false warnings, and none a lost record or a w
 - Synthetic WAL with many block references can have fewer than the 13 bytes for each page that admission assumes.
 - Seen once: 256 range records of 20,000 pages each, under memory pushback, came with five elections.
 - Seen: `status` warns `server_behind` for a drained server without shards.
+- A cancelled transaction's conflict may hide a later `OutcomeUnknown` from `Client.close` (client/src/transaction/session.rs).
+- A custom format that extends the native one cannot use `Batch.write` (client/src/client.rs).
+- A first lookup of a name that never returns blocks that name for good (transport/src/resolver.rs).
+- `find_end_epoch` in log/src/replica/gate.rs clones the whole state for each client's poll while the last entry's term is uncommitted.
+- Seen: `append` and `get-page` of 0.2.0 succeed, although docs/upgrading.md says that its commands are refused.
+- Seen: a C transaction overflows a thread stack of 32 KiB; 64 KiB suffice.
+- Seen once: a client completed no `get_file_size` in 4 s of a partition of five replicas, without an error.
+- Seen once: on overloaded CPUs, 63 reads of `loaded_cluster_upgrades_one_node_at_a_time` were refused because they had waited in the client.
 
 ### Page servers
 
 - Seen: on a host with ten runnable threads for each core, one of three equal servers left the in-sync set for a few seconds as a slow CPU.
+- Seen: a worker let 1,000 `get_file_size` calls of one connection wait, beyond the limit of 256 (page-server/src/worker/connection/calls.rs).
+- Seen: reads failed for 10 s around wipes with 64 starved workers, and around restarts with S3 errors.
 
 ### Archive
 
 - An export fails for a foreign segment that only a later segment covers.
+- Nobody scrubs a stopped server's share of the archive (page-server/src/transfer/page_index/scrub.rs).
+- Seen once: replicas changed `[archive]` while page servers loaded. These refused the old archive, and `archive create` refused too, with advice that names only the page servers.
 
 ### PostgreSQL
 
 - A backend that drops temporary tables at its exit, with `synchronous_commit = off`, waits for the lease without handling interrupts.
 - Seen: one query on a node under promotion lacked 69 commits. It probably began in recovery, which allows that.
+- `log_late_extension` can give an SP-GiST error, but no wrong rows.
+- Seen once: after SIGTERM, a replication origin was one ahead of its rows, probably because stock's abort record advances it.
+- `pg_replication_origin_advance` commits without a flush, as `nextval` did.
+- Seen once: a stock subscriber with `streaming = parallel` and `two_phase` was in crash recovery after a run with faults. Two later runs logged `insert_exists` conflicts, and ended with equal tables.
+- Seen: with `pg_prewarm`, each change of role adds a copy of `autoprewarm.blocks` to `DIR/replaced`.
 
 ### Not tested
 
 - No record of requests under faults has been checked for the rated load or the controller's stability.
 - Reads of log objects by shard on S3, and sources from `pg_upgrade`.
 - A repair that reaches its deadline of 30 minutes on real processes, and transaction id wraparound on a streamed primary.
+- A primary's restart after replay has stalled for 30 s, and a real read-only remount.
+- `with_state_directory`, `max_connections_per_host`, 4,096 handshakes, and the fairness of leases.
+- The liveness of 102 servers with relays, which was inconclusive on three CPUs.
