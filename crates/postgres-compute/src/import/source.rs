@@ -8,6 +8,8 @@ use sha2::{Digest, Sha256};
 use surgepage_format::PAGE_SIZE;
 use surgepage_postgres::{Fork, RelationFile, SEGMENT_BLOCKS};
 
+use surgepage_postgres_preload::settings::{RESTRICTED_SETTINGS, Restriction};
+
 use crate::control_file::{ControlFile, TABLESPACE_VERSION_DIRECTORY};
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{FileKind, FileVersion, ListedFile, list_files};
@@ -20,6 +22,15 @@ pub struct SourceDirectory {
     pub files: Vec<ListedFile>,
 }
 
+/// Returns the setting of `line` if that gives a file of access rules an absolute path.
+fn find_outside_access_file(line: &str) -> Option<&'static str> {
+    let mut words = line.split([' ', '\t', '=', '\'']).filter(|word| !word.is_empty());
+    let (name, value) = (words.next()?, words.next()?);
+    let mut settings = RESTRICTED_SETTINGS.iter();
+    let setting = settings.find(|setting| setting.name.eq_ignore_ascii_case(name))?;
+    (setting.restriction == Restriction::DataFile && value.starts_with('/')).then_some(setting.name)
+}
+
 impl SourceDirectory {
     /// Fails if the server keeps its settings or access rules elsewhere: defaults would replace them.
     pub fn check_configuration_files(&self) -> Result<()> {
@@ -27,6 +38,21 @@ impl SourceDirectory {
             if !self.path.join(name).exists() {
                 refuse!(
                     "{} has no {name}: copy the server's configuration files into it",
+                    self.path.display()
+                );
+            }
+        }
+        // Once imported, the configuration can be edited only on a running node.
+        for file_name in ["postgresql.conf", "postgresql.auto.conf"] {
+            let path = self.path.join(file_name);
+            let bytes = std::fs::read(&path).unwrap_or_default();
+            if let Some(name) =
+                String::from_utf8_lossy(&bytes).lines().find_map(find_outside_access_file)
+            {
+                refuse!(
+                    "{} sets {name} to a file of one machine: copy that file into {}, and remove \
+                     the setting or make it relative",
+                    path.display(),
                     self.path.display()
                 );
             }

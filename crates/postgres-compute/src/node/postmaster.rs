@@ -117,6 +117,7 @@ impl Launcher {
             allows_test_features,
         };
         launcher.add_library_setting()?;
+        launcher.check_access_files()?;
         launcher.select_access_files()?;
         launcher.select_tls_files()?;
         Ok(launcher)
@@ -167,17 +168,44 @@ impl Launcher {
     /// as Debian's does. That file would be each machine's own.
     pub fn select_access_files(&mut self) -> Result<()> {
         self.access_file_settings.clear();
-        let directory = self.data_directory.canonicalize().with_path(&self.data_directory)?;
-        for setting in RESTRICTED_SETTINGS {
-            if setting.restriction == Restriction::DataFile {
-                let path = PathBuf::from(self.query_setting(setting.name)?);
-                if !path.starts_with(&directory) {
-                    let file_name = path.file_name().unwrap_or_default().display();
-                    self.access_file_settings.push(format!("{}={file_name}", setting.name));
-                }
+        for (name, path) in self.list_outside_access_files()? {
+            let file_name = path.file_name().unwrap_or_default().display();
+            self.access_file_settings.push(format!("{name}={file_name}"));
+        }
+        Ok(())
+    }
+
+    /// Fails if such a file has other rules than the stored one, since either may be the stricter.
+    fn check_access_files(&self) -> Result<()> {
+        for (name, path) in self.list_outside_access_files()? {
+            let file_name = path.file_name().unwrap_or_default();
+            let is_chosen = self.settings.iter().any(|own| own.starts_with(&format!("{name}=")));
+            let is_equal = match std::fs::read(&path) {
+                Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+                Ok(rules) => std::fs::read(self.data_directory.join(file_name)).ok() == Some(rules),
+            };
+            if !is_chosen && !is_equal {
+                let (path, file_name) = (path.display(), file_name.display());
+                refuse!(
+                    "{name} is this machine's {path}, which differs from the database's {file_name}; \
+                     choose one with `--set {name}={file_name}` or `--set {name}={path}`, and then \
+                     remove {name} from the configuration"
+                );
             }
         }
         Ok(())
+    }
+
+    fn list_outside_access_files(&self) -> Result<Vec<(&'static str, PathBuf)>> {
+        let directory = self.data_directory.canonicalize().with_path(&self.data_directory)?;
+        let mut files = Vec::new();
+        for setting in RESTRICTED_SETTINGS {
+            if setting.restriction == Restriction::DataFile {
+                files.push((setting.name, PathBuf::from(self.query_setting(setting.name)?)));
+            }
+        }
+        files.retain(|(_, path)| !path.starts_with(&directory));
+        Ok(files)
     }
 
     fn check_files(&self) -> Result<()> {

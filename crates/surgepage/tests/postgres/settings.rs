@@ -150,8 +150,20 @@ fn node_applies_the_stored_access_rules_although_the_configuration_names_its_mac
     let machine_path = machine_directory.path().join("strict_hba.conf");
     std::fs::write(&machine_path, "local all all trust\n")?;
     let hba_setting = format!("hba_file = '{}'", machine_path.display());
-    let settings = [&hba_setting, "ident_file = '/nonexistent/pg_ident.conf'"];
-    let Some(database) = import_with_settings(&settings)? else { return Ok(()) };
+    if let Some(result) = import_with_settings(&[&hba_setting]).transpose() {
+        assert_error_contains(result, "sets hba_file to a file of one machine");
+    }
+    // Release 0.3.0 imported such settings, and an import still does not read included files.
+    let include_path = machine_directory.path().join("paths.conf");
+    std::fs::write(
+        &include_path,
+        format!("{hba_setting}\nident_file = '/nonexistent/pg_ident.conf'"),
+    )?;
+    let include = format!("include '{}'", include_path.display());
+    let Some(database) = import_with_settings(&[&include])? else { return Ok(()) };
+    assert_error_contains(database.start_node(&[]), "differs from the database's strict_hba.conf");
+    let moved_path = machine_path.with_extension("moved");
+    std::fs::rename(&machine_path, &moved_path)?;
     let primary = database.start_node(&[])?;
     primary.endpoint.run_sql("create user intern")?;
     let read_node = database.start_node(&["--read-node"])?;
@@ -168,6 +180,7 @@ fn node_applies_the_stored_access_rules_although_the_configuration_names_its_mac
     reload_with_line(&primary, "work_mem = 5MB")?;
     assert_eq!(database.start_node(&[])?.endpoint.run_sql("show work_mem")?, "5MB");
 
+    std::fs::rename(&moved_path, &machine_path)?;
     let node = database.start_node(&[&format!("-chba_file={}", machine_path.display())])?;
     node.endpoint.run_sql("\\connect postgres intern")?;
     Ok(())
