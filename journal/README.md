@@ -16,6 +16,10 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Late evidence of lost records stops the log](design/log/late-evidence-of-loss.md)
 - [Recovery after a power loss that also kills a replica](design/log/recovery-after-power-loss.md)
 - [A random id in each term](design/log/random-terms.md)
+- [Only the command begins an epoch](design/log/forced-recovery.md)
+- [Exits from the rules that stop a replica](design/log/stopped-replicas.md)
+- [Forks that the archive's owner does not prevent](design/log/forks-outside-the-fault-model.md)
+- [The log orders trimming and the loss of second copies](design/log/trimming-without-an-archive.md)
 - [Log throughput and fan-out](design/log/log-throughput.md)
 - [The tail of commit latency](design/log/commit-tail.md)
 - [Fan-out to many workers](design/log/fan-out.md)
@@ -53,6 +57,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [A worker core that the simulator steps](design/store/worker-core.md)
 - [The worker's loop](design/store/worker-loop.md)
 - [Loading shards](design/store/shard-loading.md)
+- [Pages whose replay fails](design/store/suspended-pages.md)
 
 ## Replay, pushback and placement
 
@@ -67,6 +72,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Truncation while memory stops writers](design/control/truncation-under-pushback.md)
 - [Slow and half-connected nodes](design/control/slow-nodes.md)
 - [Moving shards](design/control/placement.md)
+- [Every placement step checks its shard again](design/log/placement-steps.md)
 - [Repair on spare capacity](design/control/spare-capacity.md)
 - [Recovery in an overload](design/control/recovery-in-overload.md)
 - [The cost of one batch](design/control/batch-cost.md)
@@ -81,6 +87,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Transactions](design/client/transactions.md)
 - [The exact page cache and its feed](design/client/page-cache.md)
 - [Clients for C and asyncio](design/client/c-and-asyncio.md)
+- [Cancellation, signals and exits in the clients](design/client/cancellation.md)
 - [Reads beyond capacity](design/client/read-overload.md)
 - [The epoch lease, and how addresses spread](design/client/epoch-lease-and-address-discovery.md)
 - [A client stays in its epoch until the program accepts the next](design/client/accepted-epoch.md)
@@ -91,6 +98,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Snapshots plus log](design/archive/archive.md)
 - [Origins in the names of the archive's objects](design/archive/origins.md)
 - [A page at any position: the index, restores and branches](design/archive/page-index.md)
+- [The states of a branch and of its pin](design/archive/branch-states.md)
 - [How fast a server loads from the archive](design/archive/loading.md)
 - [PostgreSQL at a time, or before a transaction](design/postgres/earlier-times.md)
 - [One owner for each archive](design/archive/archive-ownership.md)
@@ -116,6 +124,8 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Start time with old SLRU segments](design/postgres/postgres-start-time.md)
 - [Proving that a primary continues the log](design/postgres/postgres-stream-continuity.md)
 - [Automatic failover](design/postgres/automatic-failover.md)
+- [A switchover shuts the primary down first](design/postgres/clean-switchover.md)
+- [Recovery from a snapshot, on every minor release](design/postgres/postgres-recovery-from-snapshots.md)
 - [PostgreSQL's metadata in the log](design/postgres/metadata-in-the-log.md)
 - [Old WAL and slots on a node that starts empty](design/postgres/postgres-wal-history.md)
 
@@ -127,6 +137,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [The load generator](design/operations/load-generator.md)
 - [Descriptors and extreme input](design/operations/input-limits.md)
 - [Monitoring and live controls](design/operations/monitoring.md)
+- [Health checks probe on request](design/operations/health-checks.md)
 - [Protocol versions, and one previous release](design/operations/protocol-versions.md)
 - [Ids that outlive their process or their log](design/operations/process-identity.md)
 - [Sizing](design/operations/sizing.md)

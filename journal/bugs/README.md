@@ -9,6 +9,9 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [One false 404 made an archive count as missing](archive/bug-archive-false-404-for-identity.md)
 - [A load from the archive held one page's whole history in memory](archive/bug-archive-load-holds-whole-page-history.md)
 - [Retention deleted a good snapshot for a damaged one](archive/bug-archive-retention-trusts-unread-snapshot.md)
+- [In a versioned bucket, a time mapped to the start of the log](archive/bug-assume-empty-prefixes-break-position-at-time.md)
+- [A bucket's replica could not restore its newest position](archive/bug-assume-replica-lacks-pack-fails-restore.md)
+- [Under root, a compute node could not read its web identity token](archive/bug-assume-root-node-cannot-read-web-identity.md)
 - [Intact page servers erased the database after `archive create`](archive/bug-backup-archive-create-erases-stores.md)
 - [Overlapping exports mixed two positions](archive/bug-backup-concurrent-exports-mix.md)
 - [`archive create` succeeded without an archive](archive/bug-backup-create-ignores-409.md)
@@ -22,6 +25,17 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A snapshot omitted pages after its shard moved away and back](archive/bug-backup-snapshot-skips-pages-after-move.md)
 - [Expired log was taken for lost log](archive/bug-backup-stale-log-start-stops-uploads.md)
 - [One 404 made retention delete the only snapshot](archive/bug-backup-transient-404-deletes-snapshot.md)
+- [The pin of a lost branch on S3 could not be deleted](archive/bug-branch-delete-needs-lost-credentials.md)
+- [Deleting a running branch left objects that blocked its prefix](archive/bug-branch-delete-running-leaves-objects.md)
+- [A run built from part of another gave a wrong file size](archive/bug-branch-late-run-wrong-file-size.md)
+- [A lost manifest made the archive unrestorable, unnoticed](archive/bug-branch-lost-manifest-unreported.md)
+- [A new cluster refused a branch with "finish the upgrade"](archive/bug-branch-new-cluster-refuses-pins.md)
+- [A pin kept the URL of a failed creation, or served two branches](archive/bug-branch-pin-keeps-wrong-address.md)
+- [A repeated PostgreSQL `restore --at` resolved another position](archive/bug-branch-postgres-resume-moves-position.md)
+- [Reads kept failing after a damaged manifest was put back](archive/bug-branch-reader-caches-damaged-manifest.md)
+- [A branch failed every read after its parent's retention pass](archive/bug-branch-reads-fail-after-parent-retention.md)
+- [A re-created branch served the deleted branch's writes](archive/bug-branch-recreate-serves-deleted-writes.md)
+- [An interrupted restore could not be resumed although it was pinned](archive/bug-branch-resume-refuses-pinned-position.md)
 - [An obsolete load from the archive retained history until writers stopped](archive/bug-core-archive-load-stops-writers.md)
 - [A false listing of `pins/` deleted WAL that recovery needed](archive/bug-core-pin-miss-loses-database.md)
 - [A pass that missed a pin deleted a slot's WAL](archive/bug-core-pin-skipped-once.md)
@@ -36,7 +50,24 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Shards without any copy waited before their load from the archive](archive/bug-history-known-9-archive-load-behind-peer-copies.md)
 - [A rebuild copied each truncation once for every shard](archive/bug-input-truncations-multiply-in-archive-rebuild.md)
 - [An upload in progress blocks `archive create` for good](archive/bug-late-upload-blocks-archive-create.md)
+- [`branch delete ID` skipped its checks](archive/bug-leads-branch-delete-skips-checks.md)
+- [One damaged block of a source kept a restore's shard from loading](archive/bug-leads-damaged-object-blocks-shard.md)
+- [One damaged object under `owners/` blocked every restore](archive/bug-leads-damaged-owner-blocks-restore.md)
+- [`branch detach` cut off an intact parent before it verified the copy](archive/bug-leads-detach-keeps-damaged-copy.md)
+- [A detached branch still read earlier positions from its parent](archive/bug-leads-detached-branch-keeps-its-parent.md)
+- [`import` refused the export of a database without pages](archive/bug-leads-empty-export-cannot-be-imported.md)
+- [A failed `restore` deleted the pin that its branch needed](archive/bug-leads-failed-restore-strands-its-branch.md)
+- [A late write of `ages` admitted a pin of an expiring position](archive/bug-leads-late-ages-write-admits-pin.md)
+- [One listing without a pin destroyed a branch](archive/bug-leads-lost-pin-destroys-branch.md)
+- [`restore` of 0.2.0 succeeded with the state of the upgrade](archive/bug-leads-old-tools-restore-old-position.md)
+- [A repeated PostgreSQL `restore` succeeded without the metadata](archive/bug-leads-postgres-restore-skips-metadata.md)
+- [`restore` released its source without reading its copy back](archive/bug-leads-restore-does-not-verify-its-copy.md)
+- [Two restores with one cluster id shared a pin](archive/bug-leads-restores-share-one-pin.md)
+- [The scrub missed a lost segment that only a branch needed](archive/bug-leads-scrub-misses-pinned-segment.md)
+- [A brief unmount made page servers ignore the index](archive/bug-leads-unmount-disables-index.md)
+- [A rebuild decoded every truncation once for each shard](archive/bug-limits-rebuild-replays-truncations-per-shard.md)
 - [A writer restarted a large batch on a link that loses packets](archive/bug-lossy-link-restarts-uploads.md)
+- [A snapshot whose manifest was lost was not taken again](archive/bug-lost-manifest-is-not-rewritten.md)
 - [Replicas that had moved in an outage lost an archive that returned at another URL](archive/bug-new-archive-url-after-moves-stops-log.md)
 - [A new archive was not restorable while one page server was down](archive/bug-new-archive-waits-for-dead-server.md)
 - [An export that was interrupted in its first sync could not resume](archive/bug-ops-export-resume-refused.md)
@@ -44,6 +75,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A new archive got no snapshots from workers without pages](archive/bug-ops-new-archive-never-restorable.md)
 - [Under `no_archive`, a move dropped imported pages](archive/bug-ops-no-archive-after-import.md)
 - [`restore` succeeded for a target that had started](archive/bug-ops-restore-into-used-target.md)
+- [A time inside a lost segment mapped to the position before it](archive/bug-position-early-after-lost-segment.md)
 - [`archive position` was early by the length of an outage](archive/bug-position-early-after-outage.md)
 - [`archive position` failed for a restorable time](archive/bug-position-fails-without-segments.md)
 - [`archive position` read a time with an offset as UTC](archive/bug-position-ignores-utc-offset.md)
@@ -52,6 +84,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`restore` panicked on an S3 directory marker](archive/bug-restore-panics-on-directory-marker.md)
 - [A restore wrote to its source's archive](archive/bug-restore-writes-to-its-source.md)
 - [A PostgreSQL cluster did not start on SeaweedFS](archive/bug-s3-chunk-taken-for-log-segment.md)
+- [`archive position` was up to one clock tick late for log from 0.2.0](archive/bug-second-archive-position-late-for-old-segments.md)
 - [The log was trimmed behind a segment that was never durable](archive/bug-sync-archive-sync-error-trims-log.md)
 - [`export` succeeded although a write had failed](archive/bug-sync-export-misses-write-error.md)
 - [Each retry of a failing snapshot left its packs](archive/bug-t3ops-failing-snapshot-fills-archive.md)
@@ -64,7 +97,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [One damaged, superseded manifest stopped snapshots, retention and exports](archive/bug-t7ops-old-damaged-manifest-stops-snapshots.md)
 - [Replicas that moved one at a time during an outage of the archive stopped the log](archive/bug-t7rec-moves-in-archive-outage.md)
 - [A PostgreSQL restore wrote three objects for each commit](archive/bug-t8ops-restore-writes-objects-per-commit.md)
+- [`branch delete` erased an archive under `URL/staging`](archive/bug-tools-branch-delete-erases-nested-archive.md)
+- [`restore` and `export` failed while an earlier upload was in flight](archive/bug-tools-restore-fails-at-upload-gap.md)
+- [The scrub never read `objects/`](archive/bug-tools-scrub-skips-postgres-metadata.md)
+- [With default settings, retention deleted nothing until 1 GB of log](archive/bug-tools-small-log-never-expires.md)
 - [An I/O error on a shard's newest manifest stopped its snapshots](archive/bug-unreadable-manifest-stops-snapshots.md)
+- [The stock `restore` refused a custom format after it had pinned the source](archive/bug-user-stock-restore-pins-before-refusal.md)
 
 ## client
 
@@ -75,6 +113,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A revoked node kept the connections that others had opened](client/bug-clients-revoked-node-keeps-connections.md)
 - [Cancelled reads kept a subscription on a silent replica](client/bug-clients-subscription-cancel-no-failover.md)
 - [A subscription never passed a batch whose transfer took over 2 s](client/bug-clients-subscription-large-batch.md)
+- [Some reads bypassed the client's limit on requests in progress](client/bug-connect-reads-bypass-client-queue-limit.md)
 - [A delayed copy of a request undid a later request](client/bug-delayed-renewal-ends-lease.md)
 - [A transaction that was too large for an index was repeated forever](client/bug-fenced-transaction-repeats-forever.md)
 - [`get_file_size` returned one copy's permanent error](client/bug-file-size-fails-with-one-copy.md)
@@ -87,13 +126,23 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A conditional append was saved after it was reported as invalid](client/bug-invalid-conditional-append-is-saved.md)
 - [A large batch of existing pages waited forever](client/bug-large-batch-waits-forever.md)
 - [A read without a position failed as `too_old`](client/bug-latest-read-fails-as-too-old.md)
+- [On an attached branch, an unreceived position gave a timeout](client/bug-leads-branch-unreceived-position-times-out.md)
 - [The clients' references overstated a lease's duration](client/bug-lease-duration-overstated.md)
 - [A read cap did not limit new clients](client/bug-new-client-ignores-read-cap.md)
 - [A pinned client's calls succeeded in a new epoch](client/bug-pinned-renewal-follows-new-epoch.md)
 - [A writer behind a slow uplink with a deep queue resent its batch for ever](client/bug-queued-uplink-resends-batch.md)
+- [An open, idle writer did not show that its append was lost](client/bug-raft-idle-writer-never-shows-loss.md)
+- [A writer whose connections the leader refused did not append through a follower](client/bug-raft-rejected-writer-never-forwards.md)
 - [One `get_pages` returned pages of two logs](client/bug-read-mixes-epochs.md)
 - [`read_range` after `read_batch` skipped batches](client/bug-read-range-skips-batches.md)
 - [`close` succeeded although every discarded batch had failed](client/bug-record-close-hides-lost-batches.md)
+- [A read without a position took up to twice the client's timeout](client/bug-record-latest-read-doubles-timeout.md)
+- [A batch was saved after `OutcomeUnknown` and a read of the log](client/bug-second-batch-saved-after-outcome-unknown.md)
+- [A cancelled asyncio `acquire_lease` kept its lease](client/bug-second-cancelled-lease-is-kept.md)
+- [A subscription failed at once, long after a cancelled wait](client/bug-second-idle-subscription-fails-at-first-error.md)
+- [A subscription to page changes continued with a gap after an error](client/bug-second-page-changes-gap-after-error.md)
+- [The transaction session of Python and C did not show that its commit was lost](client/bug-second-transaction-session-hides-loss.md)
+- [Threads that waited for the transaction session timed out one after the other](client/bug-second-transaction-timeouts-add-up.md)
 - [A name whose first address was silent could not be reached](client/bug-silent-first-address.md)
 - [A waiting `submit` overtook a refused batch](client/bug-submit-overtakes-refusal.md)
 - [A subscription that every replica refused never failed](client/bug-subscribe-before-start-position.md)
@@ -105,6 +154,19 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`get_file_size` kept waiting for silent copies after their shard had moved](client/bug-t7rec-file-size-waits-for-silent-copy.md)
 - [`get-page --position` failed because one copy lagged](client/bug-t7rec-get-page-fails-on-lagging-copy.md)
 - [Clients that started together each got most of a read cap](client/bug-t7rec-new-clients-each-get-whole-read-cap.md)
+- [An asyncio writer reordered its batches beyond 64 calls](client/bug-txn-asyncio-appends-reordered.md)
+- [asyncio's `Writer.close` succeeded although a cancelled `append` was refused](client/bug-txn-asyncio-close-hides-refusal.md)
+- [The C library aborted the process when it was called at exit](client/bug-txn-c-close-at-exit-aborts.md)
+- [An interrupted commit was saved by a later, unrelated read](client/bug-txn-cancelled-commit-is-sent-by-next-call.md)
+- [Python's `Client.close` deadlocked in a signal handler](client/bug-txn-client-close-in-signal-handler-deadlocks.md)
+- [Draining asyncio's executor failed a commit that was then saved](client/bug-txn-executor-shutdown-fails-saved-commit.md)
+- [An interrupted `subscribe_page_changes` call dropped its item](client/bug-txn-interrupted-page-changes-gap.md)
+- [A waiting Python call invoked its thread's first argument](client/bug-txn-python-calls-thread-argument.md)
+- [A Python daemon thread in a call crashed the exit](client/bug-txn-python-daemon-thread-crashes-exit.md)
+- [A transaction's snapshot lacked a commit that was acknowledged before it began](client/bug-txn-snapshot-lacks-acknowledged-commit.md)
+- [A transaction's function read pages of two epochs](client/bug-txn-transaction-reads-two-epochs.md)
+- [Truncations of many cached files blocked every read of a client](client/bug-txn-truncations-block-cached-client.md)
+- [A Python transaction could not write a custom format's records](client/bug-user-python-transaction-lacks-custom-records.md)
 
 ## log
 
@@ -117,9 +179,19 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`archive claim` took a replica's former directory for its log](log/bug-claim-trusts-outdated-directory.md)
 - [A clone of the only replica took the archive](log/bug-clone-of-only-replica-takes-archive.md)
 - [A compact custom format's batch skipped the index check](log/bug-compact-batch-skips-index-check.md)
+- [Sessions of crashed clients stall commits at each log segment (open)](log/bug-core-abandoned-sessions-stall-commits.md)
+- [Subscribers of archived log stopped a page server that needed only untrimmed log](log/bug-core-archive-cohort-blocks-catch-up.md)
+- [Under `no_archive`, `copies` fell to 1 although the log was trimmed](log/bug-core-copies-fall-after-trim.md)
+- [A drain of two zones put both copies of a shard in one](log/bug-core-drain-puts-copies-in-one-zone.md)
+- [A drain during a short pause of its zone's other server left the zone](log/bug-core-drain-skips-silent-zone.md)
+- [A drained server could not replace a lost only copy from the whole log](log/bug-core-drained-server-cannot-replay.md)
+- [A drained server with a full disk ended every lease](log/bug-core-drained-server-ends-leases.md)
+- [An earlier trim limit was carried out after `copies` had fallen to 1](log/bug-core-earlier-trim-limit-outlasts-second-copy.md)
 - [A restart skipped a new epoch's wait for leases](log/bug-core-epoch-gate-restart.md)
+- [Lowering `copies` dropped a shard's only copy in a zone](log/bug-core-lower-copies-ignores-zones.md)
 - [Under `no_archive`, a replaced disk served restored pages as unwritten](log/bug-core-no-archive-disk-replaced.md)
 - [A 404 for the owner let a copy take the archive](log/bug-core-owner-not-found.md)
+- [A move to an unreachable server kept a dead server's shards from being repaired](log/bug-core-pending-move-blocks-repair.md)
 - [Re-replication filled the survivors' memory](log/bug-core-rereplication-stops-writers.md)
 - [Three replicas reuse a position after one empty and one older disk](log/bug-core-three-replicas-empty-plus-older.md)
 - [After pushback, a writer never sent its truncation](log/bug-core-truncation-after-pushback-unsent.md)
@@ -135,6 +207,10 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Pipelined control requests stalled the leader](log/bug-input-pipelined-requests-stall-leader.md)
 - [Unread subscriptions ignored the limit on unread replies](log/bug-input-stalled-subscriptions-exceed-limit.md)
 - [A rebuilt page server took itself for diverged](log/bug-lagging-replica-gives-wrong-origin.md)
+- [Damage in a log's last block passed for a torn write](log/bug-leads-damaged-last-sector-drops-records.md)
+- [After a false `log recover`, the log served on although the last holder had returned](log/bug-leads-false-log-recover-keeps-serving.md)
+- [With a page server down, a new archive depended on one replica's disk](log/bug-leads-new-archive-start-lost-with-replica.md)
+- [Replicas obeyed `log force-recover` of 0.2.0](log/bug-leads-old-force-recover-is-obeyed.md)
 - [A flipped bit is taken for a torn tail](log/bug-log-bit-flip-taken-for-torn-tail.md)
 - [Five replicas lose a record with one empty and one older disk](log/bug-log-empty-plus-older-disk.md)
 - [A log that restarts of 0.1.0 had filled stayed full after the upgrade](log/bug-log-filled-by-old-restarts.md)
@@ -156,6 +232,20 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [The only replica was replaced while its old process lived](log/bug-only-replica-replaced-while-it-runs.md)
 - [The old replicas acknowledged appends after `archive claim`](log/bug-ops-claim-does-not-fence.md)
 - [A batch of many sparse pages deposed each leader](log/bug-oversized-batch-deposes-leaders.md)
+- [Two returning current disks lost the election to the stopped log](log/bug-raft-current-disks-lose-to-third-replica.md)
+- [Putting back the current disks did not end `saved_records_lost`](log/bug-raft-current-disks-stay-stale.md)
+- [A delayed exclusive open fenced later shared writers](log/bug-raft-delayed-open-fences-shared-writer.md)
+- [The remedy for `log_missing` could not begin an empty log](log/bug-raft-empty-log-after-log-missing.md)
+- [A crash during `log force-recover` made every shard unavailable](log/bug-raft-force-recover-forgets-shard-map.md)
+- [`log force-recover` passed its check for a log that could never own the archive](log/bug-raft-force-recover-ignores-archive-owner.md)
+- [`--accept-loss-after P` lost records before P, and saved a refused batch](log/bug-raft-force-recover-loses-before-position.md)
+- [A leader that might not serve kept the leadership](log/bug-raft-held-leader-never-hands-over.md)
+- [An isolated disk of an ended epoch stopped all writes once another replica was wiped](log/bug-raft-old-epoch-disk-stops-writes.md)
+- [A cluster's only replica could not move back to its first host](log/bug-raft-only-replica-cannot-move-back.md)
+- [Disks from before the first writer ignored every report of a loss](log/bug-raft-rollback-before-first-writer.md)
+- [Older disks ignored the page servers that were added after the copy](log/bug-raft-rollback-ignores-added-servers.md)
+- [Older disks revived an epoch that a forced recovery had ended](log/bug-raft-rollback-revives-ended-epoch.md)
+- [A replica skipped the new epoch's snapshot, and later began an epoch by itself](log/bug-raft-snapshot-of-new-epoch-ignored.md)
 - [One range record of a custom format blocks each leader in turn](log/bug-range-record-blocks-leaders.md)
 - [One subscriber of a hanging archive stopped page servers](log/bug-record-archive-subscriber-stalls-page-servers.md)
 - [A delayed `open_writer` fences the live writer](log/bug-record-delayed-open-fences-writers.md)
@@ -165,7 +255,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Refused appends filled the leader's link](log/bug-refused-appends-fill-the-leaders-link.md)
 - [A renewal moved a lease behind reclaimed history](log/bug-renewal-moves-lease-behind-history.md)
 - [A replaced log replica uploaded a segment of lost records after a forced recovery](log/bug-replaced-replica-uploads-lost-records.md)
+- [A full `/dev/shm` stopped a log replica with a misleading error](log/bug-reports-full-dev-shm-stops-replica.md)
 - [Frequent leader changes kept retention from running](log/bug-retention-starved-by-leader-changes.md)
+- [A feed parent forwarded lost records to a new subscriber](log/bug-second-feed-forwards-lost-records.md)
+- [A page server of an ended epoch stopped all appends](log/bug-second-old-epoch-server-stops-appends.md)
+- [No page server could rebuild from a new archive that held the whole log](log/bug-second-recovery-refused-after-new-archive.md)
+- [Replicas that were wiped in turn after a lost archive lost the database](log/bug-second-wiped-replicas-lose-metadata.md)
 - [`subscribe_to_shards` never passed a position with over 64 MiB of entries](log/bug-shard-subscription-large-position.md)
 - [Slow subscribers stopped a replica's fast subscribers while they caught up](log/bug-slow-subscribers-starve-fast-ones.md)
 - [The replica that stayed never followed a claimed move](log/bug-stayed-replica-never-follows-claimed-move.md)
@@ -187,6 +282,13 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Any change of a cap forgave the debt of every write cap](log/bug-t7rec-cap-change-resets-debt.md)
 - [A writer that was idle for 10 s passed its write cap](log/bug-t7rec-idle-writer-bypasses-write-cap.md)
 - [A majority that had moved at once served without a claim](log/bug-t9log-majority-moves-without-claim.md)
+- [`servers drain` failed with a false diagnosis when a target restarted](log/bug-tools-drain-fails-at-target-restart.md)
+- [An intact, lagging replica of 0.1.0 refused to serve after the upgrade](log/bug-tools-old-lagging-replica-misplaced.md)
+- [Conditional truncations stopped every writer for seconds](log/bug-txn-conditional-truncations-stall-leader.md)
+- [A transaction with over 131,072 records never got a reservation](log/bug-txn-many-records-get-no-reservation.md)
+- [After a reboot of the log, a leader change fenced subscriptions that had received nothing](log/bug-txn-subscription-fenced-after-reboot.md)
+- [A transaction that dropped many files failed with false conflicts](log/bug-txn-truncations-cause-false-conflicts.md)
+- [Reservations ignored unchecked writes and truncations](log/bug-txn-unchecked-writes-starve-transaction.md)
 - [Large batches and brief sessions took the other writers' share](log/bug-unequal-writer-shares.md)
 - [A replica did not start if opening a segment failed with `EIO`](log/bug-unopenable-segment-stops-replica.md)
 - [A replica did not start if its recovery needed an unreadable block](log/bug-unreadable-block-stops-replica-start.md)
@@ -195,8 +297,10 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 ## operations
 
 - [Forced recovery ignores archived log after a gap](operations/bug-backup-force-recover-upload-gap.md)
+- [`metrics_address` with the machine's own name listened only on loopback](operations/bug-bindings-own-name-metrics-bind-loopback.md)
 - [An interrupted `certificates create` left an authority without a key](operations/bug-certificates-create-loses-key.md)
 - [`certificates create` overwrote the authority's key](operations/bug-certificates-create-overwrites-key.md)
+- [`append` exited with 1 after it had saved its batch](operations/bug-connect-append-exit-status.md)
 - [A dead primary looked healthy](operations/bug-dead-primary-looks-healthy.md)
 - [Delayed requests to single nodes undid later changes](operations/bug-delayed-operator-requests.md)
 - [No forced recovery was possible if a page server's replacement had a new address](operations/bug-force-recover-ignores-new-server-address.md)
@@ -212,11 +316,13 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A replica with another `record_format` led the log](operations/bug-input-replica-with-other-record-format.md)
 - [Turning `enable_test_features` off stopped replay](operations/bug-input-test-features-off-stops-replay.md)
 - [`inspect` called an intact store of 0.1.0 corrupt](operations/bug-inspect-calls-old-store-corrupt.md)
+- [`ok-to-stop` counted a node whose disk hung](operations/bug-leads-ok-to-stop-ignores-hung-disk.md)
 - [Forced recovery proceeds against a different archive](operations/bug-log-force-recover-diverged-archive.md)
 - [Forced recovery moves the term back](operations/bug-log-force-recover-lost-vote.md)
 - [Forced recovery asks to erase the last copies](operations/bug-log-force-recover-no-archive.md)
 - [Forced recovery and `archive create` need each other](operations/bug-ops-force-recover-without-archive.md)
 - [A stalled reader of standard error stopped a node](operations/bug-process-stderr-blocked.md)
+- [A command aborted if its standard error was closed](operations/bug-public-closed-stderr-aborts-command.md)
 - [An upgraded page server was ready while it refused every client](operations/bug-ready-while-refusing-clients.md)
 - [The horizon is past the recovered log](operations/bug-record-force-recover-horizon-past-end.md)
 - [Forced recovery keeps the epoch](operations/bug-record-force-recover-keeps-epoch.md)
@@ -233,9 +339,19 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`log force-recover` verified only the newest snapshots](operations/bug-t9log-force-recover-skips-snapshot-of-history.md)
 - [`log force-recover` took any archive error of the survivor for a lost archive](operations/bug-t9log-force-recover-takes-any-error-for-lost-archive.md)
 - [`log force-recover` had the last copies erased for a log that it had not read](operations/bug-t9log-force-recover-trusts-unread-log.md)
+- [`ok-to-stop` approved a stop after which the other nodes could not communicate](operations/bug-upgrade-ok-to-stop-ignores-links.md)
+- [`/readyz/node` returned 200 on a page server that was cut off and behind](operations/bug-upgrade-readyz-node-while-behind.md)
+- [The units of `init` could not write a directory archive](operations/bug-upgrade-unit-blocks-directory-archive.md)
+- [The documented deployment listened only on loopback on Debian](operations/bug-user-own-host-name-binds-loopback.md)
+- [`certificates renew` replaced a company's credentials with untrusted ones](operations/bug-user-renew-replaces-own-authority-credentials.md)
+- [Without `admin`, `log replace-replica` recommended a forced recovery](operations/bug-user-replace-replica-hides-permission-denied.md)
+- [One silent name server prevented every new connection](operations/bug-user-slow-resolver-stops-all-connections.md)
 
 ## postgres
 
+- [No compute node started on a PostgreSQL with assertions](postgres/bug-assume-assertion-build-cannot-start.md)
+- [A new read node showed half of an acknowledged transaction](postgres/bug-assume-read-node-opens-without-commit.md)
+- [The next primary undid an acknowledged ROLLBACK PREPARED](postgres/bug-assume-rollback-prepared-is-undone.md)
 - [An archive at a new URL never got the PostgreSQL database](postgres/bug-backup-postgres-new-archive-has-no-database.md)
 - [A new archive lacked the chunks of files from 64 KiB to 1 MiB](postgres/bug-backup-postgres-new-archive-lacks-chunks.md)
 - [A running read node could not be promoted after `archive create`](postgres/bug-backup-postgres-promote-fails-after-create.md)
@@ -243,15 +359,30 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A long restore of a running cluster failed](postgres/bug-backup-postgres-restore-loses-chunks.md)
 - [A cancel during the save of a slot consumed its rows](postgres/bug-cancelled-get-changes-consumes-rows.md)
 - [A commit logged a page of a relation that it had not locked](postgres/bug-commit-logs-page-without-lock.md)
+- [A closed session consumed a slot's changes](postgres/bug-connect-closed-session-consumes-slot.md)
+- [pg_xact_status reported a lost transaction as committed](postgres/bug-connect-lost-transaction-reported-committed.md)
+- [A failover erased all commit timestamps](postgres/bug-connect-promotion-erases-commit-timestamps.md)
+- [`/primary` returned 200 on a node that refused writes](postgres/bug-connect-read-only-primary-passes-check.md)
+- [A committed nextval was given out again after a failover](postgres/bug-connect-sequence-value-repeats-after-failover.md)
 - [A branch or a restore used the slots of its source's subscriptions](postgres/bug-copy-uses-slots-of-its-source.md)
 - [WAL with a zeroed record is saved](postgres/bug-core-wal-zeros-accepted.md)
 - [`CREATE DATABASE` corrupted a GIN index of over 46 MiB](postgres/bug-create-database-corrupts-gin-page.md)
+- [A statement on a shortened relation file destroyed its rows](postgres/bug-cut-relation-file-is-used.md)
 - [`end-stream` deleted the state of a node that then opened](postgres/bug-end-stream-deletes-stalled-state.md)
 - [A start that failed after its takeover hid the configuration of a later `end-stream`](postgres/bug-failed-takeover-keeps-stale-configuration.md)
 - [A primary that reached only a follower was never replaced](postgres/bug-forwarded-renewals-keep-cut-off-primary.md)
 - [An idle replication slot kept every page snapshot](postgres/bug-idle-slot-keeps-page-snapshots.md)
 - [An import without a manifest accepted emptied files, and a compute node's directory](postgres/bug-import-accepts-emptied-file.md)
+- [An import without a manifest accepted a shortened file](postgres/bug-import-accepts-shortened-file.md)
 - [An import did not check a backup whose WAL changes a relation map](postgres/bug-import-skips-check-after-map-change.md)
+- [An automatic node became a second primary beside the imported server](postgres/bug-leads-auto-node-forks-streamed-source.md)
+- [A promoted primary that reached only a follower was never replaced](postgres/bug-leads-promoted-primary-never-replaced.md)
+- [Page servers answered "unwritten" for the pages of a FILE_COPY database](postgres/bug-leads-protocol-reads-file-copy-as-unwritten.md)
+- [A restore from an archive of 0.2.0 used a snapshot of lost WAL](postgres/bug-leads-restore-uses-snapshot-of-lost-wal.md)
+- [A scan across a promotion pruned rows of a user catalog table](postgres/bug-leads-scan-prunes-user-catalog-rows.md)
+- [`postgres start` and `promote` gave up after 10 s without the log](postgres/bug-leads-start-ends-at-brief-outage.md)
+- [A planned switchover emptied unlogged tables and lost asynchronous commits](postgres/bug-leads-switchover-loses-unlogged-and-async.md)
+- [A switchover to a paused primary reported success](postgres/bug-leads-switchover-to-paused-primary.md)
 - [The loss of a shutdown's snapshot emptied unlogged tables without an error](postgres/bug-lost-shutdown-snapshot-empties-unlogged-tables.md)
 - [Nothing created `hosts/HOST` for an added page server or a moved replica](postgres/bug-new-host-has-no-files.md)
 - [A delayed metadata snapshot of lost WAL stopped every later primary](postgres/bug-old-primary-publishes-lost-metadata.md)
@@ -260,6 +391,14 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A copy without holes turned unwritten pages into zero pages](postgres/bug-ops-import-ignores-changed-holes.md)
 - [Pages imported into a started cluster read as unwritten](postgres/bug-ops-import-into-started-cluster.md)
 - [An imported partial page made every base backup fail](postgres/bug-partial-page-fails-base-backups.md)
+- [DROP SUBSCRIPTION on a restore dropped the slot of its source's table copy](postgres/bug-pgauto-branch-drops-sync-slot.md)
+- [No read node took over after a switch record at a segment's end](postgres/bug-pgauto-final-switch-record-blocks-promotion.md)
+- [A replaced primary answered after its successor had committed](postgres/bug-pgauto-lease-wait-before-first-record.md)
+- [`--failover-after 500ms` replaced a healthy, idle primary without a role](postgres/bug-pgauto-manual-primary-replaced-when-idle.md)
+- [A new primary lost a prepared transaction, and a later one revived it](postgres/bug-pgauto-prepared-transaction-lost.md)
+- [`--set unix_socket_directories` made a healthy node count as hung](postgres/bug-pgauto-socket-directory-counts-as-hang.md)
+- [One client that stopped reading prevented the failover](postgres/bug-pgauto-stalled-client-blocks-failover.md)
+- [A read node of a stream lacked the init fork of an unlogged bloom index](postgres/bug-pgauto-streamed-read-node-lacks-init-fork.md)
 - [After one bad `ALTER SYSTEM`, reloaded edits were not saved](postgres/bug-pgfail-bad-alter-system-drops-later-edits.md)
 - [A failed `pg_logical_slot_get_changes` consumed its rows](postgres/bug-pgfail-failed-get-changes-consumes-rows.md)
 - [A new primary fenced the old one, opened and exited](postgres/bug-pgfail-known-13-old-slru-chunk.md)
@@ -321,6 +460,13 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [One UPDATE changed rows twice](postgres/bug-pgread-checkpointer-drops-command-ids.md)
 - [An imported unlogged index lost pages](postgres/bug-pgread-imported-unlogged-index.md)
 - [A read node could not read after a WAL switch](postgres/bug-pgread-read-node-after-wal-switch.md)
+- [Only a primary could start from an import with wal_level = minimal](postgres/bug-pgrows-earlier-time-after-minimal-import.md)
+- [A `READ COMMITTED` transaction under `'latest'` stopped replay for 30 s](postgres/bug-pgrows-latest-read-committed-deadlock.md)
+- [`'latest'` skipped its wait on two kinds of connection](postgres/bug-pgrows-latest-skips-wait.md)
+- [A `'latest'` statement answered from the old catalog](postgres/bug-pgrows-latest-stale-catalog-error.md)
+- [`'latest'` returned old rows after a rollback to a savepoint](postgres/bug-pgrows-latest-stale-snapshot-after-savepoint.md)
+- [`DROP DATABASE` stopped a read node's replay for 30 s under `'latest'`](postgres/bug-pgrows-latest-wait-stalls-drop-database.md)
+- [PostgreSQL 18.0 lost committed rows after an interrupted truncation](postgres/bug-pgrows-truncation-past-file-end-loses-rows.md)
 - [A repeated promotion brought back a dropped slot](postgres/bug-pgslot-failed-promotion-revives-dropped-slot.md)
 - [A promotion undid `ALTER SYSTEM RESET`](postgres/bug-pgslot-merge-restores-reset-setting.md)
 - [A restartpoint during a promotion made a slot skip commits](postgres/bug-pgslot-promotion-deletes-old-decoding-snapshot.md)
@@ -328,19 +474,29 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A slot named `state` blocked every later primary](postgres/bug-pgslot-slot-named-state-blocks-every-primary.md)
 - [A stock standby joined two histories after a restore](postgres/bug-pgslot-standby-follows-restored-history.md)
 - [An unreadable `postgresql.conf` was deleted from the cluster](postgres/bug-pgslot-unreadable-configuration-is-deleted.md)
+- [A primary that reached only some shards was not replaced](postgres/bug-primary-without-some-shards-stays.md)
 - [A private key that root owned with mode 0640 was refused](postgres/bug-private-key-of-root-refused.md)
 - [A session that outlasted a promotion broke logical slots](postgres/bug-promoted-session-prunes-catalog-rows.md)
 - [A promotion ended when one call of its fence took 10 s](postgres/bug-promotion-ends-at-slow-fence.md)
 - [A promotion invalidated a stock standby's synchronized slot](postgres/bug-promotion-invalidates-synchronized-slot.md)
 - [A promotion replaced the node's open log file](postgres/bug-promotion-moves-open-log-file.md)
 - [A promoted node's first commits could skip the synchronous standby](postgres/bug-promotion-skips-synchronous-standby.md)
+- [A time before DROP DATABASE gave a cluster without that database](postgres/bug-public-earlier-time-lacks-dropped-database.md)
+- [A node at a recent fixed position exited when its lease ended](postgres/bug-public-fixed-node-exits-with-its-lease.md)
+- [A node never restarted if its old files left less room than `--page-cache-size`](postgres/bug-public-full-disk-blocks-restart.md)
+- [A lowered `max_connections` never applied with `--role auto`](postgres/bug-public-lowered-setting-never-applies.md)
+- [A primary on a read-only file system refused every session, and was not replaced](postgres/bug-public-read-only-disk-primary-stays.md)
+- [SIGTERM to the postmaster left the cluster without a primary](postgres/bug-public-smart-shutdown-blocks-failover.md)
 - [A read node with `PGSERVICE` opened and never followed](postgres/bug-read-node-inherits-libpq-variables.md)
 - [Recovery could read old bytes before a promotion had zeroed them](postgres/bug-read-node-recycles-old-wal.md)
 - [No read node opened after a crash inside many subtransactions](postgres/bug-read-node-waits-for-subtransactions.md)
+- [No node started from a snapshot that lacked a database whose relation map its WAL changes](postgres/bug-relation-map-of-dropped-database.md)
 - [`pg_reload_conf()` returned true for a file that later nodes do not get](postgres/bug-reload-acknowledges-rejected-edit.md)
 - [A sequence repeated values after an aborted `ALTER SEQUENCE`](postgres/bug-repair-uses-aborted-sequence-options.md)
 - [A repeated restore left a gap in the WAL before the log](postgres/bug-repeated-restore-leaves-wal-gap.md)
 - [A replaced primary acknowledged the commit of an open transaction](postgres/bug-replaced-primary-acknowledges-commit.md)
+- [As PID 1, the agent reaped no orphans](postgres/bug-reports-agent-as-pid-1-keeps-zombies.md)
+- [A compute node refused the root of a new volume](postgres/bug-reports-volume-root-as-node-directory.md)
 - [A restart of a streamed server made a second primary](postgres/bug-restart-of-streamed-server-causes-takeover.md)
 - [A restartpoint during a promotion invalidated a slot](postgres/bug-restartpoint-invalidates-loading-slot.md)
 - [A restore failed on a lost chunk that an older snapshot does not need](postgres/bug-restore-fails-on-lost-chunk.md)
@@ -348,6 +504,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A resumed `restore --dir` left a cluster without certificates](postgres/bug-resumed-restore-lacks-certificates.md)
 - [A resumed restore gave the log replicas a snapshot without its chunks](postgres/bug-resumed-restore-mirrors-wrong-snapshot.md)
 - [One file of root stopped snapshots, and a clean shutdown lost unlogged tables](postgres/bug-root-file-stops-snapshots.md)
+- [An automatic node exited with status 0 when `postmaster.pid` was removed](postgres/bug-second-auto-node-exits-on-removed-pid-file.md)
+- [An imported backup lost a transaction that was prepared during the backup](postgres/bug-second-import-loses-prepared-transaction.md)
+- [A file whose name is not UTF-8 was not saved](postgres/bug-second-non-utf8-file-not-saved.md)
+- [A primary that reached only the log's followers refused all clients, and was not replaced](postgres/bug-second-primary-behind-follower-refuses-clients.md)
+- [A forced recovery hid the last snapshot of a 0.2.0 primary](postgres/bug-second-recovery-hides-unarchived-old-manifests.md)
+- [`/replica` returned 200 for a node that reached no page server](postgres/bug-second-replica-check-ignores-page-servers.md)
 - [A forced recovery from a replica with unsaved WAL stopped every later primary](postgres/bug-snapshot-of-overwritten-wal.md)
 - [After an upgrade, a node started from a snapshot of WAL that 0.2.0 had lost](postgres/bug-snapshot-of-wal-lost-before-upgrade.md)
 - [A stalled promotion fences a newer primary and exits](postgres/bug-stalled-promotion-leaves-no-primary.md)
@@ -386,7 +548,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`export` and `import` gave a PostgreSQL cluster without its database](postgres/bug-t8ops-export-import-loses-postgres-database.md)
 - [While a stock primary streams, retention deletes nothing](postgres/bug-t8ops-stream-disables-retention.md)
 - [Sequences repeated values and BRIN indexes missed rows after `--accept-loss`](postgres/bug-takeover-without-stream-end.md)
+- [A torn page of a free space map failed CREATE DATABASE](postgres/bug-torn-free-space-page.md)
 - [An unlogged `bloom` index was unusable after a crash or a promotion](postgres/bug-unlogged-bloom-index-has-no-init-fork.md)
+- [A forced recovery hid every later snapshot of a 0.2.0 primary](postgres/bug-upgrade-recovery-hides-old-primary-snapshots.md)
+- [A read node never started in a directory with a comma](postgres/bug-user-comma-in-directory-blocks-read-node.md)
+- [After an import from Debian, nodes ignored the stored `pg_hba.conf`](postgres/bug-user-debian-import-ignores-archived-hba.md)
+- [`restore` copied private files to a directory that everybody could read](postgres/bug-user-restore-exposes-private-files.md)
 - [The log saved WAL that did not continue the previous batch](postgres/bug-wal-continuity-across-batches.md)
 
 ## store
@@ -417,7 +584,14 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Truncations took page servers past `memory_limit`](store/bug-history-truncations-exceed-memory-limit.md)
 - [A page that was damaged on every copy was not repaired while it was written](store/bug-hot-page-never-repaired.md)
 - [Repeated truncations of one file stalled every page server](store/bug-input-repeated-truncations-quadratic.md)
+- [`archive create` accepted a trimmed log although no page server had its pages](store/bug-leads-archive-create-without-copies.md)
+- [Both copies dropped leased history while the archive was unreachable](store/bug-leads-history-dropped-in-archive-outage.md)
+- [One batch of new stripes in one shard stopped the cluster](store/bug-leads-one-shard-batch-stops-workers.md)
+- [Writes before the first page server's report stopped the cluster](store/bug-leads-writes-before-first-report-stop-workers.md)
 - [A copy from an earlier release never ended if its page list took longer than `history`](store/bug-legacy-page-list-outlives-history.md)
+- [Reads of one hot page made most reads fail during its pushback](store/bug-limits-hot-page-reads-fail-in-pushback.md)
+- [A last copy stopped all writers while it caught up](store/bug-limits-last-copy-stops-writers.md)
+- [An overload starved snapshots, so the archive outgrew its bound](store/bug-limits-overload-stops-snapshots.md)
 - [A page that no copy had stopped the repair of others](store/bug-lost-page-starves-repairs.md)
 - [A replica took a missing confirmation for a conflict](store/bug-missing-confirmation-taken-for-conflict.md)
 - [A move copied damage that the log could have repaired](store/bug-move-copies-damage-despite-whole-log.md)
@@ -425,6 +599,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A lack of file descriptors counted as an unreadable block](store/bug-other-error-taken-for-media-error.md)
 - [Another process took a page server's released reserve](store/bug-other-process-takes-disk-reserve.md)
 - [A page that was damaged on every copy stayed corrupt](store/bug-page-damaged-on-every-copy.md)
+- [One unreadable sector stopped a restarted copy for good](store/bug-pages-bad-sector-stops-catch-up.md)
+- [Wrong bytes for 2 s discarded an intact page](store/bug-pages-brief-mismatch-discards-page.md)
+- [A restarted page server never caught up](store/bug-pages-catch-up-deadlock.md)
+- [A rebuild never finished while its peer dropped history](store/bug-pages-rebuild-restarts-when-peer-drops-history.md)
+- [A recovering copy never dropped the history that filled its store](store/bug-pages-recovering-copy-keeps-history.md)
+- [Unreadable images and a large backlog blocked their own repair](store/bug-pages-repair-waits-for-memory.md)
 - [The program's own pages took the memory that was reserved for the index](store/bug-program-pages-take-index-reserve.md)
 - [Steady truncations starved a drop of a range of files](store/bug-range-drop-starved.md)
 - [A read error during a drain lost a page's only intact copy](store/bug-read-error-in-drain-loses-intact-page.md)
@@ -440,6 +620,8 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A copy of an earlier release's directories read its original's pages after a restart](store/bug-restarted-copy-reads-originals-pages.md)
 - [A saturated device stopped the reads of cached pages](store/bug-saturated-device-blocks-worker.md)
 - [The saturation guard starved writers when reads filled the cores](store/bug-saturation-guard-starves-writers.md)
+- [A damaged old version was neither read nor repaired from the archive](store/bug-second-corrupt-copy-hides-archive.md)
+- [A drain turned 4 s of wrong bytes into a lost page](store/bug-second-drain-copies-brief-mismatch.md)
 - [A shard copy never finished on a slow link](store/bug-shard-copy-times-out-on-slow-link.md)
 - [Without an archive, a lost only copy was never replaced](store/bug-single-copy-drain-hangs.md)
 - [One copy's slow CPU slowed every writer](store/bug-slow-cpu-slows-writers.md)
