@@ -9,7 +9,7 @@
 //! A pass that cannot write deletes a marker instead.
 
 use std::collections::BTreeSet;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
 use object_store::PutMode;
@@ -17,10 +17,14 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use surgepage_format::Position;
 use surgepage_protocol::lineage::ANY_EPOCH;
+use tokio::time::timeout;
 use uuid::Uuid;
 
 use crate::paths::{BRANCH_PIN_DIRECTORIES, SOURCE_PINNED_PATH};
 use crate::{Archive, ArchiveAddress, ArchiveError};
+
+/// Limits how long another cluster's store can delay a retention pass.
+const HOLDER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The name and the contents of a pin. Retention needs only its name, `POSITION-CLUSTER_ID`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +58,17 @@ impl BranchDetails {
             Some(archive_id) => archive_id == archive.get_id(),
             None => self.address.archive.url == archive.config.url,
         }
+    }
+
+    /// Returns whether the archive that holds the pin is known to have copied its pages.
+    async fn is_holder_independent(&self) -> bool {
+        let check_holder = async {
+            match Archive::find_unlinked(&self.address.to_config()).await? {
+                Some(holder) if self.is_held_by(&holder) => holder.is_import_complete().await,
+                _ => Ok(false),
+            }
+        };
+        matches!(timeout(HOLDER_TIMEOUT, check_holder).await, Ok(Ok(true)))
     }
 }
 
@@ -209,6 +224,14 @@ impl Archive {
             }
             let [listed_path, missing_path] = &paths;
             let Some(details) = self.find_pin_copy(listed_path).await? else { continue };
+            // A release by 0.3.0 deletes only the first copy.
+            if second_names.contains(name)
+                && let Some(details) = &details
+                && details.is_holder_independent().await
+            {
+                self.delete_pin(name.0, name.1).await?;
+                continue;
+            }
             self.write_json(missing_path, &details, PutMode::Create).await?;
             // The pin has been released since the listing.
             if self.find_pin_copy(listed_path).await?.is_none() {

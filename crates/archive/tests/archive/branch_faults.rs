@@ -39,6 +39,39 @@ async fn pin_outlasts_the_loss_of_each_copy_in_turn() -> Result<()> {
     Ok(())
 }
 
+/// Runs `command` on a branch of a new parent, and returns the pin count after a retention pass. As
+/// with release 0.3.0, the command deletes only the first copy of the pin.
+async fn count_pins_after_release_by_0_3_0(
+    command: impl AsyncFnOnce(&Fixture) -> Result<()>,
+) -> Result<usize> {
+    let parent = create_parent().await?;
+    let branch = parent.create_branch(650, 8, 1).await?;
+    let copy_path = parent.list_files("branch-copies").remove(0);
+    let copy = fs::read(&copy_path)?;
+    command(&branch).await?;
+    fs::create_dir_all(copy_path.parent().unwrap())?;
+    fs::write(copy_path, copy)?;
+    expire_log(&parent.archive, Position::MAX).await?;
+    Ok(parent.archive.list_branches().await?.len())
+}
+
+#[tokio::test]
+async fn pin_that_0_3_0_releases_after_the_copy_is_not_repaired() -> Result<()> {
+    let detach = async |branch: &Fixture| {
+        Ok(branch.archive.detach_branch(branch.build_options()).await.map(drop)?)
+    };
+    assert_eq!(count_pins_after_release_by_0_3_0(detach).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a branch that 0.3.0 has deleted keeps its pin")]
+async fn pin_of_a_branch_that_0_3_0_deletes_is_not_repaired() {
+    let delete = async |branch: &Fixture| Ok(Archive::delete_branch(&branch.config).await?);
+    let pin_count = count_pins_after_release_by_0_3_0(delete).await.unwrap();
+    assert_eq!(pin_count, 0, "known issue: a branch that 0.3.0 has deleted keeps its pin");
+}
+
 #[tokio::test]
 async fn late_write_of_the_ages_admits_no_pin_of_an_expired_position() -> Result<()> {
     let parent = create_parent().await?;
