@@ -13,7 +13,7 @@ Three remedies of the runbooks ended in replicas that never served again. A mark
 | It names another log | That log began on the empty mount point. |
 | The disk has an entry of a later term | The disk has run on another host. |
 | It does not match, but the disk has its term and index | The disk holds all that the mark's disk confirmed. |
-| It does not match, and its log had recorded a loss | That log confirms no record, and the remedy is to swap the disk. |
+| It does not match, and its log had recorded a loss, or the archive had stopped it | That log confirms no record, and the remedy is to swap the disk. |
 
 Comparing the vote's term in place of the last entry's was rejected: an older copy can have the same vote and a longer tail that a leader has since replaced.
 

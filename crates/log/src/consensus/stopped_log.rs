@@ -12,8 +12,17 @@ use crate::storage::VoteRecord;
 impl Consensus {
     /// Makes the mark say whether the log has stopped, so that it contradicts no disk that is put back.
     pub(super) fn mark_lost_records(&mut self) {
-        let has_lost_records = self.log.get_state().get_annotations().loss_evidence.is_some();
+        let has_lost_records = self.log.get_state().get_annotations().loss_evidence.is_some()
+            || self.has_lost_records && !self.has_records_since_unproven_election();
         self.save_vote(VoteRecord { has_lost_records, ..self.vote });
+    }
+
+    /// Returns whether the mark may cover a record that was written after the last unproven election.
+    /// A follower that its own archive refuses still confirms the records of a leader that serves.
+    fn has_records_since_unproven_election(&self) -> bool {
+        let (state, end) = (self.log.get_state(), self.log.get_end().position);
+        let last_origin = state.get_lineage().find_origin(end).unwrap_or_default();
+        last_origin.term >= state.get_annotations().unproven_term
     }
 
     /// Removes the terms that hold the evidence of a loss and no record. Call it if a majority has shown

@@ -1,5 +1,6 @@
 //! What a replica reports about its verdict.
 
+use surgepage_format::Position;
 use surgepage_protocol::control::problem::{Impact, Problem};
 
 use super::{Gate, HoldReason, RefusalReason, Verdict};
@@ -9,6 +10,11 @@ pub const OTHER_OWNER_CAUSE: &str = "the archive belongs to another log; mount t
     current log disks, restore the archive into a new cluster, or configure a new archive url";
 
 impl Gate {
+    /// Returns whether the archive has shown records after `position`.
+    pub fn has_archived_after(&self, position: Position) -> bool {
+        self.archive_end > position
+    }
+
     /// Returns why the replica accepts no request, or else the archive's failure.
     pub fn find_problem(&self, is_leader: bool) -> Option<Problem> {
         let failure = self.archive_failure.as_deref();

@@ -187,6 +187,7 @@ impl Replica {
         self.gate.update_verdict(self.consensus.get_time(), &self.consensus.log, is_lineage_final);
         self.consensus.has_lost_records = self.gate.verdict
             == Verdict::Refuse(RefusalReason::OtherLog)
+            || self.gate.has_archived_after(self.get_log().get_end().position)
             || self.service.as_ref().is_some_and(|service| service.has_loss_evidence());
     }
 

@@ -86,7 +86,7 @@ pub struct VoteRecord {
     /// The first epoch of the log that has proven it, or 0. Only the mark stores it.
     #[serde(skip)]
     pub first_epoch: Epoch,
-    /// Whether the log has committed evidence of lost records. Only the mark stores it.
+    /// Whether committed evidence, or the archive, has stopped the log. Only the mark stores it.
     #[serde(skip)]
     pub has_lost_records: bool,
 }

@@ -6,6 +6,8 @@
 mod archive;
 mod checker;
 mod host;
+#[cfg(test)]
+mod marks;
 mod operator;
 #[cfg(test)]
 mod power_loss;
