@@ -148,6 +148,7 @@ static void test_all_calls(void) {
     test_subscriptions(appended);
     test_transactions();
     CHECK(surgepage_acquire_lease(client, appended.end, 60000, &lease));
+    CHECK(surgepage_renew_lease(client, lease, appended.end, 60000));
     CHECK(surgepage_renew_lease(client, lease, SURGEPAGE_LATEST, 60000));
     CHECK(surgepage_release_lease(client, lease));
     EXPECT(SURGEPAGE_LEASE_ENDED, surgepage_renew_lease(client, lease, appended.end, 60000));

@@ -1,7 +1,7 @@
 """The functions that the native module calls."""
 
+import sys
 import threading
-from concurrent.futures.thread import _worker
 from importlib import import_module
 from json import loads as parse_json
 from os import fspath as convert_path
@@ -17,7 +17,9 @@ def check_event_loop() -> None:
     public way to detect this.
     """
     thread: Any = threading.current_thread()
-    if getattr(thread, "_target", None) is _worker:
+    # Importing that module fails after the main thread has returned. Without it, no executor exists.
+    worker = getattr(sys.modules.get("concurrent.futures.thread"), "_worker", None)
+    if worker is not None and getattr(thread, "_target", None) is worker:
         # The first argument of `_worker` is a weak reference to its executor.
         executor = thread._args[0]()
         if executor and executor._thread_name_prefix == "asyncio" and executor._shutdown:
