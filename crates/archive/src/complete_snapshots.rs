@@ -30,7 +30,13 @@ impl Archive {
         Ok(ShardSet(snapshots.iter().filter(lacks_pack).map(|(shard, _)| *shard).collect()))
     }
 
-    /// Like [`Self::find_readable_snapshots`], but a snapshot holds no shard of which it lacks a pack.
+    /// Returns whether `snapshot` has pages that precede the log, which the empty start would lose.
+    fn contradicts_empty_start(&self, snapshot: &ShardSnapshot) -> bool {
+        self.identity.starts_empty() && snapshot.name.end == self.identity.start_position
+    }
+
+    /// Like [`Self::find_readable_snapshots`], but a snapshot holds no shard of which it lacks a pack,
+    /// unless it [contradicts the empty start](Self::contradicts_empty_start).
     pub(crate) async fn find_complete_snapshots(
         &self,
         mut shards: ShardSet,
@@ -40,6 +46,7 @@ impl Archive {
         while !shards.0.is_empty() {
             let mut snapshots = self.select_snapshots(&shards, &names, |_| true).await?.snapshots;
             shards = self.list_incomplete_shards(&snapshots).await?;
+            shards.0.retain(|shard| !self.contradicts_empty_start(&snapshots[shard]));
             let incomplete = shards.0.iter().filter_map(|shard| snapshots.remove(shard));
             let incomplete_names = BTreeSet::from_iter(incomplete.map(|snapshot| snapshot.name));
             names.retain(|name| !incomplete_names.contains(name));
