@@ -3,7 +3,7 @@
 //! The newest interval of every page comes first. From then on the store can replay the shard's
 //! records, so they do not accumulate while a long history is copied.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use surgepage_controller::transfer::TransferPacer;
@@ -51,8 +51,10 @@ pub(super) struct PageCopier {
     fallback_peers: Vec<WorkerId>,
     /// How many of them the current request has gone to.
     asked_peer_count: usize,
-    /// The pages for which it has had to accept damage.
-    marked_pages: BTreeSet<PageId>,
+    /// The pages for which it has had to accept damage, with the time of the first such request.
+    marked_pages: BTreeMap<PageId, Instant>,
+    /// When the last request for intervals was sent to `peer`.
+    request_time: Option<Instant>,
     /// A page with an interval that [`DamagePolicy::KeepLocalInterval`] has skipped.
     skipped_page: Option<PageId>,
     /// The shards that lack newest intervals, in the order of their copy.
@@ -137,7 +139,7 @@ impl PageCopier {
                 self.wait = None;
             }
             Some(Wait::Pacer(time)) if now < *time => return Ok(Progress::Blocked),
-            Some(Wait::Pacer(_)) => self.request_intervals(state),
+            Some(Wait::Pacer(_)) => self.request_intervals(state, now),
             Some(Wait::Intervals(ids, call)) => {
                 let Some(replies) = call.take_result().transpose()? else {
                     return Ok(Progress::Blocked);
@@ -202,7 +204,7 @@ impl PageCopier {
             self.wait = reserve_pages(self.missing_intervals.len());
         } else if let Some(shard) = self.backfilling_shards.pop() {
             let mut marked_pages = self.marked_pages.clone();
-            marked_pages.retain(|id| ShardId::for_page(*id, state.config.shard_count) == shard);
+            marked_pages.retain(|id, _| ShardId::for_page(*id, state.config.shard_count) == shard);
             state.peer_mismatches.check_copy(shard, marked_pages, now)?;
             self.copied_shards.push((shard, self.complete_from));
         } else {
@@ -213,7 +215,8 @@ impl PageCopier {
 
     /// A newest interval ends at the worker's own received position, which is never older than the
     /// shard's first record here.
-    fn request_intervals(&mut self, state: &mut SharedState) {
+    fn request_intervals(&mut self, state: &mut SharedState, now: Instant) {
+        self.request_time = Some(now);
         self.is_copying_newest = !self.listed_pages.is_empty();
         let ids = if self.is_copying_newest {
             let end = state.get_received_position();
@@ -274,7 +277,8 @@ impl PageCopier {
                             .extend(previous_end.map(|end| IntervalId { page_id, end }));
                     }
                     DamagePolicy::MarkAsDamaged if !error.is_unreadable_page() => {
-                        self.marked_pages.insert(page_id);
+                        let request_time = self.request_time.expect("a reply follows a request");
+                        self.marked_pages.entry(page_id).or_insert(request_time);
                         if self.is_copying_newest {
                             let marker = PageInterval::new(end, false, PageContent::Damaged);
                             self.received_intervals.push_back((id, marker));
