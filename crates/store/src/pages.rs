@@ -230,6 +230,7 @@ impl Pages {
             cost_nanos = sum_cost_nanos(records);
         }
         if !records.is_empty() {
+            let lifetime = if page.is_suspended() { RunLifetime::UntilRepair } else { lifetime };
             let Storage { runs, io, .. } = &mut self.storage;
             let run = runs.write_run(records, (page.newest, cost_nanos), lifetime, io);
             self.change_page(

@@ -19,5 +19,5 @@ so a disk that recovers is drained at full speed.
 A marker also let a later initializing record heal the page. So after a failure, the task applies the later runs without a base, and adds a version if one initializes the page.
 It remembers how far it has searched.
 
-The cost is that a page without any source keeps its new records, and the run segments that hold them, until it is overwritten or truncated. A marker under disk pressure
+The cost is that a page without any source keeps its new records, in run segments that no healthy page shares, until it is overwritten or truncated. A marker under disk pressure
 was considered and left out: it would be the only place where replay discards data. A marker that a copy or an earlier release has stored still advances.

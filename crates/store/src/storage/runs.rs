@@ -12,9 +12,12 @@ use crate::location::{LENGTH_BITS, Run};
 
 /// What ends a run's use. Runs that end together share segments.
 #[derive(Clone, Copy)]
+#[expect(clippy::enum_variant_names, reason = "each variant names the end of a lifetime")]
 pub(crate) enum RunLifetime {
     UntilReplay,
     UntilHorizon,
+    /// The page is suspended, perhaps for good, so its runs must keep no other page's segment in use.
+    UntilRepair,
 }
 
 /// The open segment of one lifetime.
@@ -45,7 +48,7 @@ pub(crate) struct RunWriter {
     pub space: SegmentAllocator,
     /// The runs in each segment. An open segment and the manifest each count as one more.
     reference_counts: Vec<u32>,
-    streams: [Stream; 2],
+    streams: [Stream; 3],
     /// The newest run, if it is newer than the last commit.
     pub uncommitted_run: Option<Run>,
 }

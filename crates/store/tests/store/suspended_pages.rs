@@ -92,3 +92,27 @@ fn initializing_record_in_a_long_chain_replaces_a_damaged_image() {
         assert_eq!(harness.store.get_usage().suspended_page_count, 0);
     }
 }
+
+#[test]
+fn suspended_page_does_not_keep_the_expired_runs_of_other_pages() {
+    const OTHER_PAGE_COUNT: u32 = 49;
+    let mut harness = Harness::new(1, 64 << 20);
+    damage_images(&mut harness, 1);
+    for block in 1..=OTHER_PAGE_COUNT {
+        harness.log.append_record(PageId::new(1, block), Operation::Image(&[8; PAGE_SIZE]));
+    }
+    for _ in 0..100 {
+        harness.horizon = harness.log.end;
+        append_writes(&mut harness, 1 + OTHER_PAGE_COUNT, 2000);
+        while harness.store.get_positions().received < harness.log.end {
+            harness.ingest_frame(2000);
+            harness.run_until_idle(Position::MAX);
+        }
+        harness.store.resume_suspended_replay();
+        harness.run_until_idle(Position::MAX);
+        harness.commit();
+    }
+    assert_eq!(harness.store.get_usage().suspended_page_count, 1);
+    let run_bytes = read_file(&mut harness, StoreFile::Runs).len() as u64;
+    assert!(run_bytes < harness.log.end.0 / 4, "{run_bytes} of {} bytes", harness.log.end);
+}
