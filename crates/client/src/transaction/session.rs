@@ -63,7 +63,9 @@ impl TransactionSession {
         // A writer that held `transactions` would never be dropped.
         let client =
             Client { transactions: Arc::default(), cache: None, timeout: caller.timeout, ..host };
-        let task = runtime.spawn(async move { client.open_writer_until(deadline).await });
+        let task = runtime.spawn(async move {
+            client.open_writer_until(deadline).await.inspect(Writer::ignore_unreported_conflicts)
+        });
         task.map(|result| Ok(result.map_err(ServiceError::unavailable)??.into())).boxed().shared()
     }
 
@@ -87,10 +89,6 @@ impl TransactionSession {
         // The writer stays until then, so that a concurrent or repeated call also waits.
         let result = writer.close_by_reference().await;
         self.discard_writer(&writer);
-        match result {
-            // Its transaction was cancelled.
-            Err(ClientError::Service(ServiceError::Conflict(_))) => Ok(()),
-            result => result,
-        }
+        result
     }
 }

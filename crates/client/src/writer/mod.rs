@@ -258,4 +258,9 @@ impl Writer {
         };
         self.state.check_unreported_errors().and(result)
     }
+
+    /// Makes the close report no conflict, since that of a cancelled transaction is no failure.
+    pub(crate) fn ignore_unreported_conflicts(&self) {
+        self.state.ignore_unreported_conflicts();
+    }
 }

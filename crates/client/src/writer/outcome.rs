@@ -22,6 +22,8 @@ pub(super) struct UnreportedErrors {
     errors: BTreeMap<u64, ClientError>,
     /// Of the failed batches whose [`PendingAppend`] was dropped, only this one stays in `errors`.
     first_dropped_index: Option<u64>,
+    /// Whether a conflict is left out of `errors`, where it would hide every later error.
+    ignores_conflicts: bool,
 }
 
 impl SharedState {
@@ -29,9 +31,24 @@ impl SharedState {
         self.unreported_errors.lock().expect("the lock is never poisoned")
     }
 
+    /// Makes [`Self::check_unreported_errors`] report no later conflict.
+    pub fn ignore_unreported_conflicts(&self) {
+        self.lock_unreported_errors().ignores_conflicts = true;
+    }
+
+    fn record_error(&self, batch_index: u64, error: &ClientError) {
+        let mut unreported = self.lock_unreported_errors();
+        let is_conflict = matches!(error, ClientError::Service(ServiceError::Conflict(_)));
+        if !(is_conflict && unreported.ignores_conflicts) {
+            unreported.errors.insert(batch_index, error.clone());
+        }
+    }
+
     fn record_dropped_outcome(&self, batch_index: u64, outcome: &Outcome) {
-        if outcome.result.is_err() {
-            let mut unreported = self.lock_unreported_errors();
+        if outcome.result.is_err()
+            && let mut unreported = self.lock_unreported_errors()
+            && unreported.errors.contains_key(&batch_index)
+        {
             let other_index = unreported.first_dropped_index.unwrap_or(u64::MAX);
             unreported.first_dropped_index = Some(batch_index.min(other_index));
             unreported.errors.remove(&batch_index.max(other_index));
@@ -67,9 +84,7 @@ impl OutcomeSink for OutcomeSender {
     fn send_outcome(self, outcome: Outcome) {
         match &outcome.result {
             Ok(_) => self.state.counters.commit_latency.record_latency(self.start_time.elapsed()),
-            Err(error) => {
-                self.state.lock_unreported_errors().errors.insert(self.batch_index, error.clone());
-            }
+            Err(error) => self.state.record_error(self.batch_index, error),
         }
         match &outcome.result {
             // Only the client has ended the session, so the leader may yet save a delayed copy.

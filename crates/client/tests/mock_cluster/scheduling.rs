@@ -9,6 +9,7 @@ use surgepage_client::{
     AdmittedBy, Appended, Client, ClientError, FileId, PageId, Position, ServiceError, Transaction,
     TransactionRun,
 };
+use surgepage_protocol::condition::{Conflict, ConflictCause};
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::OpenWriter;
 use surgepage_protocol::frame::WHOLE_REQUEST;
@@ -199,6 +200,32 @@ async fn commits_wait_for_their_session_concurrently() {
         join_all(commits).await.iter().all(|result| result.clone().unwrap_err().is_retryable())
     );
     assert!(start_time.elapsed() < 2 * client.get_timeout(), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test]
+async fn conflict_of_a_cancelled_commit_hides_no_later_error_from_the_close() {
+    let conflict = ServiceError::Conflict(Conflict {
+        pages: Vec::new(),
+        cause: ConflictCause::ForeignPosition,
+        position: Position(100),
+        has_reservation: false,
+    });
+    let cause = ServiceError::invalid("the batch is malformed");
+    for (errors, expected) in
+        [(vec![conflict.clone()], Ok(())), (vec![conflict, cause.clone()], Err(cause.into()))]
+    {
+        let mut cluster = MockCluster::start().await;
+        let client = cluster.client.clone();
+        for error in errors {
+            let commit = prepare_commit(&client).await;
+            let request = tokio::select! {
+                _ = commit => panic!("the commit has no reply yet"),
+                request = cluster.requests.recv() => request.unwrap(),
+            };
+            request.send_error(WHOLE_REQUEST, error);
+        }
+        assert_eq!(cluster.run_with(client.close_transaction_writer(), drop).await, expected);
+    }
 }
 
 #[tokio::test]
