@@ -89,7 +89,11 @@ async fn refresh_archive(context: &NodeContext) -> Result<()> {
     {
         adopt_archive(archive, new_config);
     } else if store.get_archive().await?.check_identity().await.is_err() {
-        adopt_archive(Archive::open(&config).await?, config);
+        // The URL may hold a branch that was deleted and created again, which is another cluster.
+        let archive = Archive::open(&config).await?;
+        if find_log_archive_id(context).await? == Some(archive.get_id()) {
+            adopt_archive(archive, config);
+        }
     }
     Ok(())
 }

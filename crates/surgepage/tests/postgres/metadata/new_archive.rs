@@ -1,12 +1,14 @@
 //! The database outlasts the loss or the replacement of its archive.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
+use surgepage_archive::{PageDirectory, import_pages};
 use surgepage_config::ClusterConfig;
-use surgepage_format::Position;
+use surgepage_format::{PAGE_SIZE, Position};
 use surgepage_local_cluster::NodeId;
 use surgepage_local_postgres::NodeProcess;
 use surgepage_postgres_process::{Installation, TemporaryServer};
@@ -101,6 +103,27 @@ fn stopped_primary_gives_a_new_archive_its_files_and_unlogged_tables() -> Result
     let primary = database.start_node(&[])?;
     assert_eq!(primary.endpoint.run_sql("select count(*) from t; show jit")?, "50000\noff");
     assert!(fs::read(primary.get_data_directory().join("root.crt"))? == expected);
+    Ok(())
+}
+
+/// Like a branch that is deleted and created again, the import is another cluster with the same id.
+#[test]
+fn primary_writes_nothing_into_an_archive_that_its_log_refuses() -> Result<()> {
+    const OBSERVATION_DURATION: Duration = Duration::from_secs(8);
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let (path, directory) = (get_archive_directory(&database), tempfile::tempdir()?);
+    fs::write(directory.path().join("1"), [7; PAGE_SIZE])?;
+    let (mut config, next_path) =
+        (database.cluster.get_config().clone(), path.with_extension("next"));
+    config.archive.as_mut().unwrap().url += ".next";
+    let pages = Arc::new(PageDirectory::open(directory.path())?);
+    database.runtime.block_on(import_pages(&config, pages))?;
+    primary.endpoint.run_sql("alter system set jit = off")?;
+    lose_archive(&database)?;
+    fs::rename(next_path, &path)?;
+    std::thread::sleep(OBSERVATION_DURATION);
+    assert!(!path.join("objects/postgres").exists());
     Ok(())
 }
 
