@@ -1,8 +1,9 @@
 //! Deletes the archive of a branch, in steps that any later command can continue.
 //!
 //! 1. The branch is unlinked, which is undone if it turns out to have a branch of its own.
-//! 2. The tombstone is written, and `identity` is deleted. That commits the deletion, and fences
-//!    the branch's nodes. While `identity` exists, no other object has been deleted.
+//! 2. The tombstone is written, and `identity` is deleted unless the branch is detached by then.
+//!    That commits the deletion, and fences the branch's nodes. While `identity` exists, no other
+//!    object has been deleted.
 //! 3. The other objects, the pin and the tombstone are deleted.
 //!
 //! A tombstone without an identity proves that the prefix holds only garbage. So it stays while nodes
@@ -60,6 +61,14 @@ impl DeletedBranch {
     }
 }
 
+/// Returns whether the name has a position or a generation, as segments, manifests and owners do.
+fn has_generated_name(path: &Path) -> bool {
+    let is_number = |field: &str| {
+        u64::from_str_radix(field, 16).is_ok_and(|number| format!("{number:016x}") == field)
+    };
+    path.filename().is_some_and(|name| name.split('-').any(is_number))
+}
+
 impl Archive {
     /// Deletes the archive of the attached, stopped branch `config`, and then its pin. It can be
     /// repeated.
@@ -68,7 +77,9 @@ impl Archive {
         branch.delete_objects().await?;
         match branch.archive.unpin_source().await {
             // The parent may only be unmounted, and the tombstone lets a repetition release the pin.
-            Err(error @ ArchiveError::MissingSource { .. }) => {
+            Err(
+                error @ (ArchiveError::MissingSource { .. } | ArchiveError::ReplacedSource { .. }),
+            ) => {
                 branch.archive.warn_about_pin(&error);
                 Ok(())
             }
@@ -172,14 +183,50 @@ impl Archive {
             return Ok(branch);
         }
         self.check_is_branch()?;
+        self.check_attached().await?;
         self.unlink_source().await?;
         // Damage of the branch's objects must not prevent their deletion.
         let has_started = self.has_started().await.unwrap_or(true);
         let tombstone =
             Tombstone { cluster_id: self.cluster_id, identity: self.identity.clone(), has_started };
         self.write_json(&TOMBSTONE_PATH.into(), &tombstone, PutMode::Overwrite).await?;
+        // A detachment writes `import-complete` before it reads the tombstone.
+        self.check_attached().await?;
         self.backend.delete(&IDENTITY_PATH.into()).await?;
         Ok(DeletedBranch { archive: self, has_started })
+    }
+
+    /// Fails if this branch is detached, and then withdraws the tombstone of its deletion.
+    async fn check_attached(&self) -> Result<(), ArchiveError> {
+        if !self.is_import_complete().await? {
+            return Ok(());
+        }
+        if self.has_own_tombstone().await? {
+            self.backend.delete(&TOMBSTONE_PATH.into()).await?;
+        }
+        self.check_unneeded().await
+    }
+
+    async fn has_own_tombstone(&self) -> Result<bool, ArchiveError> {
+        match self.find_json::<Tombstone>(&TOMBSTONE_PATH.into()).await {
+            Ok(tombstone) => Ok(tombstone
+                .is_some_and(|found| found.identity.archive_id == self.identity.archive_id)),
+            Err(error) if error.is_outage() => Err(error),
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// Fails if a deletion may have missed the `import-complete` of this branch.
+    pub(crate) async fn check_no_deletion(&self) -> Result<(), ArchiveError> {
+        if self.has_own_tombstone().await? {
+            return Err(ArchiveError::InUse(format!(
+                "a `branch delete` of cluster {} has begun; if it was interrupted, repeat it, which \
+                 refuses the detached cluster, and then run `branch detach` again",
+                self.cluster_id
+            )));
+        }
+        // The tombstone ends after the identity.
+        self.check_identity().await
     }
 
     /// Returns the paths of what this archive's nodes and engines have written. Some may not exist.
@@ -194,10 +241,12 @@ impl Archive {
             let is_root = matches!(path.filename(), Some(IDENTITY_PATH | TOMBSTONE_PATH));
             path.parent().filter(|_| is_root && *id != Some(self.get_id()))
         }));
-        // Any other object with another id is a late upload of an earlier archive on the prefix.
+        // Any other object with another id is a late upload of an earlier archive on the prefix, and
+        // one with a generated name and no id is damaged.
         let is_garbage = |(path, id): &(Path, Option<Uuid>)| {
             *id == Some(self.get_id())
-                || id.is_some() && !nested_roots.iter().any(|root| path.prefix_matches(root))
+                || (id.is_some() || has_generated_name(path))
+                    && !nested_roots.iter().any(|root| path.prefix_matches(root))
         };
         let mut paths =
             Vec::from_iter(objects.into_iter().filter(is_garbage).map(|(path, _)| path));

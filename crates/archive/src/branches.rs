@@ -14,6 +14,18 @@ impl Archive {
         self.is_branch().then_some(()).ok_or_else(|| ArchiveError::Invalid(reason()))
     }
 
+    /// Returns the archive of `target`, if it is a branch that nothing has been able to open.
+    pub(crate) async fn find_unused_branch(
+        target: &ClusterConfig,
+    ) -> Result<Option<Self>, ArchiveError> {
+        match Self::find_unlinked(target).await? {
+            Some(branch) if branch.is_branch() && !branch.has_been_linked().await? => {
+                Ok(Some(branch))
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Makes the new cluster `target` a branch at its `start_position`. It can be repeated.
     pub async fn create_branch(&self, target: &ClusterConfig) -> Result<(), ArchiveError> {
         let branch = self.claim_branch(target, None).await?;
@@ -28,10 +40,7 @@ impl Archive {
         target: &ClusterConfig,
         position_request: Option<String>,
     ) -> Result<Self, ArchiveError> {
-        if let Some(earlier) = Self::find_unlinked(target).await?
-            && earlier.is_branch()
-            && !earlier.has_been_linked().await?
-        {
+        if let Some(earlier) = Self::find_unused_branch(target).await? {
             let same_keys = (earlier.identity.start_position, earlier.identity.shard_count)
                 == (target.start_position, target.shard_count);
             if same_keys && earlier.has_source(self) {
@@ -70,8 +79,11 @@ impl Archive {
             self.delete_damaged_copies().await?;
             self.complete_copy().await?;
         }
+        self.check_no_deletion().await?;
         match self.unpin_source().await {
-            Err(error @ ArchiveError::MissingSource { .. }) => self.warn_about_pin(&error),
+            Err(
+                error @ (ArchiveError::MissingSource { .. } | ArchiveError::ReplacedSource { .. }),
+            ) => self.warn_about_pin(&error),
             result => result?,
         }
         Ok(summary)

@@ -110,6 +110,19 @@ impl Archive {
                 Some(self.find_owner(listed_generation).await?.ok_or(missing_error)?),
             );
         }
+        // A copy follows its owner, so that owner is lost if the listing is current.
+        let copies = objects.iter().filter_map(|object| parse_copy_generation(&object.location));
+        if let Some(copy_generation) = copies.max().filter(|copy| *copy > generation) {
+            match self.find_json(&build_copy_path(copy_generation)).await {
+                Ok(Some(copy)) => (generation, owner) = (copy_generation, Some(copy)),
+                // It is a late upload of an earlier archive on the prefix.
+                Ok(None) | Err(ArchiveError::ForeignObject { .. }) => {}
+                Err(error) if self.find_owner(copy_generation).await?.is_none() => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
         // The listing may lack the newest objects.
         while let Some(next_owner) = self.find_owner(generation + 1).await? {
             (generation, owner) = (generation + 1, Some(next_owner));
@@ -131,7 +144,7 @@ impl Archive {
         }
     }
 
-    /// Writes the newest owner's copy if it is missing, and either object if it is damaged.
+    /// Writes the newest owner or its copy, if it is missing or damaged.
     pub(crate) async fn repair_owner(&self) -> Result<(), ArchiveError> {
         let (generation, Some(owner)) = self.read_owner().await? else { return Ok(()) };
         self.repair_owner_objects(generation, &owner).await
@@ -143,7 +156,8 @@ impl Archive {
         owner: &ArchiveLineage,
     ) -> Result<(), ArchiveError> {
         let (path, copy_path) = (build_owner_path(generation), build_copy_path(generation));
-        if self.find_body(&path).await.is_err_and(|error| error.is_damage()) {
+        if self.find_body(&path).await.map_or_else(|error| error.is_damage(), |body| body.is_none())
+        {
             self.write_json(&path, owner, PutMode::Overwrite).await?;
         }
         match self.find_json::<ArchiveLineage>(&copy_path).await {
@@ -154,9 +168,15 @@ impl Archive {
     }
 }
 
-/// The name is no generation, and sorts before all of them.
+/// With it, a name is no generation, and sorts before all of them.
+const COPY_PREFIX: &str = "0-copy-";
+
 fn build_copy_path(generation: u64) -> Path {
-    format!("{OWNER_DIRECTORY}/0-copy-{generation:016x}").into()
+    format!("{OWNER_DIRECTORY}/{COPY_PREFIX}{generation:016x}").into()
+}
+
+fn parse_copy_generation(path: &Path) -> Option<u64> {
+    u64::from_str_radix(path.filename()?.strip_prefix(COPY_PREFIX)?, 16).ok()
 }
 
 fn build_owner_path(generation: u64) -> Path {

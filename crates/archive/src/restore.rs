@@ -31,6 +31,9 @@ impl Archive {
         target: &ClusterConfig,
         position_request: Option<String>,
     ) -> Result<Self, ArchiveError> {
+        if Self::find_unused_branch(target).await?.is_some() {
+            Self::delete_branch(target).await?;
+        }
         self.claim_target(target, false, position_request).await
     }
 

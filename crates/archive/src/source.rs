@@ -191,20 +191,22 @@ impl Archive {
         let earlier = Self::find_unlinked(target).await?.filter(|earlier| {
             earlier.has_source(self) && earlier.identity.start_position == position
         });
-        // An earlier run has checked the position, which may have left the retention since.
-        let is_checked = match &earlier {
-            Some(earlier) => {
-                earlier.has_been_linked().await?
-                    || earlier.is_pinned_in(self).await.unwrap_or(false)
+        match &earlier {
+            // An earlier run has checked the position, which may have left the retention since.
+            Some(earlier) if earlier.is_pinned_in(self).await.unwrap_or(false) => {}
+            Some(earlier) if earlier.has_been_linked().await? => {
+                // A restore is also linked without a pin, so its pages may have expired.
+                if !earlier.is_branch() && !earlier.is_import_complete().await? {
+                    self.check_sources(position).await?;
+                }
             }
-            None => false,
-        };
-        if !is_checked {
-            if is_branch {
-                self.check_grants_pins().await?;
+            _ => {
+                if is_branch {
+                    self.check_grants_pins().await?;
+                }
+                let check_sources = self.check_sources(position).map(Ok);
+                tokio::try_join!(self.check_archived(position), check_sources)?.1?;
             }
-            let check_sources = self.check_sources(position).map(Ok);
-            tokio::try_join!(self.check_archived(position), check_sources)?.1?;
         }
         let description = format!(
             "{}cluster {} at position {position}, from the archive {} at {url}",

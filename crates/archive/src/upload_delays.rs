@@ -20,12 +20,13 @@ impl Archive {
 
     /// Fails if log was overdue while the archived log ended at `position`.
     pub(crate) async fn check_upload_delays(&self, position: Position) -> Result<(), ArchiveError> {
-        if self
-            .list_delays()
-            .await?
-            .iter()
-            .any(|delay| (delay.start..delay.end).contains(&position))
-        {
+        let delays = self.list_delays().await?.into_iter();
+        for delay in delays.filter(|delay| (delay.start..delay.end).contains(&position)) {
+            // The nodes of a deleted branch can write into the next archive on its prefix.
+            let body = self.find_body(&build_delay_path(delay)).await;
+            if matches!(body, Err(ArchiveError::ForeignObject { .. })) {
+                continue;
+            }
             return Err(ArchiveError::Invalid(format!(
                 "the position at that time is unknown, because uploads were delayed at position \
                  {position}: it includes no later append, but may lack many earlier ones"

@@ -1,6 +1,7 @@
 //! Tests of the archive against an in-memory model, in a directory and on an S3 server.
 
 mod branch_faults;
+mod branch_remains;
 mod branches;
 mod compatibility;
 mod damaged_objects;

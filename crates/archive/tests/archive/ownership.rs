@@ -60,6 +60,19 @@ async fn listed_owner_that_cannot_be_read_is_not_replaced() -> Result<()> {
 }
 
 #[tokio::test]
+async fn copy_replaces_a_lost_owner() -> Result<()> {
+    let (fixture, lineage) = (Fixture::create().await?, build_lineage(&[7]));
+    fixture.archive.claim_ownership(&lineage).await?;
+    let paths = fixture.list_files("owners");
+    fs::remove_file(paths.last().unwrap())?;
+    assert_eq!(Archive::open(&fixture.config).await?.read_owner_epoch().await?, Epoch(7));
+    assert!(fixture.archive.claim_ownership(&build_lineage(&[9])).await.is_err());
+    fixture.archive.claim_ownership(&lineage).await?;
+    assert_eq!(fixture.list_files("owners"), paths);
+    Ok(())
+}
+
+#[tokio::test]
 async fn object_of_another_archive_with_the_same_cluster_id_is_refused() -> Result<()> {
     let fixture = Fixture::create().await?;
     let twin_directory = fixture.directory.path().join("twin");

@@ -154,6 +154,7 @@ async fn write_delays(handle: &LogHandle, unrecorded: &watch::Sender<Option<Segm
         sleep(POLL_INTERVAL).await;
         let (delay, verified) = (*unrecorded.borrow(), handle.0.archive.verified.borrow().clone());
         if let (Some(delay), Some((archive, _))) = (delay, verified)
+            && archive.check_identity().await.is_ok()
             && archive.record_upload_delay(delay).await.is_ok()
         {
             unrecorded.send_modify(|rest| {

@@ -1,0 +1,8 @@
+# A deletion destroyed a cluster that had just been detached
+
+- **Found by:** a model that tested the fixes for 0.4.0 on real processes.
+- **Symptom:** `branch delete ID` overlapped `branch detach`. Both succeeded, and the archive was gone.
+- **Cause:** the deletion wrote before it read the detachment's marker, but the detachment read nothing after its write.
+- **Fix:** the deletion reads `import-complete` after it has written the tombstone. Each run of a detachment reads the tombstone and the identity after that marker exists. So at least one of them fails. Reading `source-linked` was rejected: an earlier run of the detachment deletes it too.
+- **Test:** `detachment_fails_while_a_deletion_may_commit`.
+- **Cost:** after an interrupted deletion that overlapped a detachment, `branch delete` must be repeated before `branch detach` succeeds.
