@@ -69,7 +69,7 @@ async fn confirm_appends(
 
 /// Fails if no leader has answered, or if its log ends before the last acknowledged batch.
 async fn confirm_last_append(client: &Client, state: &SharedState) -> Result<(), ClientError> {
-    let Some(request) = *state.lock_last_acknowledged() else { return Ok(()) };
+    let Some(request) = state.lock_last_acknowledged().clone() else { return Ok(()) };
     match client.call_leader(&request).await {
         Err(error) if error.is_retryable() => Err(error),
         _ => Ok(()),
@@ -117,6 +117,7 @@ pub(super) struct Session {
     client: Client,
     writer: WriterId,
     epoch: Epoch,
+    ended_epochs: Vec<Epoch>,
     submissions: mpsc::UnboundedReceiver<Submission<OutcomeSender>>,
     state: Arc<SharedState>,
     window: Window<OutcomeSender>,
@@ -142,6 +143,7 @@ impl Session {
             client,
             writer: opened.writer,
             epoch: opened.epoch,
+            ended_epochs: opened.ended_epochs.clone(),
             submissions,
             state,
             window: Window::new(opened.writer),
@@ -335,10 +337,15 @@ impl Session {
         if let Ok(appended) = &reply {
             let mut last = self.state.lock_last_acknowledged();
             let sequence = frame.request_id;
-            if last.and_then(|last| last.batch).is_none_or(|batch| batch.sequence < sequence) {
+            let last_batch = last.as_ref().and_then(|last| last.batch);
+            if last_batch.is_none_or(|batch| batch.sequence < sequence) {
+                let take_epochs = |last: ConfirmAppend| last.ended_epochs;
+                let ended_epochs =
+                    last.take().map_or_else(|| std::mem::take(&mut self.ended_epochs), take_epochs);
                 *last = Some(ConfirmAppend {
                     acknowledged: SavedPosition { position: appended.end, epoch: self.epoch },
                     batch: Some(BatchId { writer: self.writer, sequence }),
+                    ended_epochs,
                 });
             }
         }

@@ -218,6 +218,7 @@ async fn serve_connection(
         }
         let (map, id) = (shard_map.lock().unwrap().clone(), frame.request_id);
         let opened = OpenedWriter {
+            ended_epochs: Vec::new(),
             writer: Default::default(),
             log_end: Default::default(),
             epoch: map.epoch,

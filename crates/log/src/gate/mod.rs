@@ -214,6 +214,13 @@ impl Gate {
             && self.verdict != Verdict::Hold(HoldReason::EpochLease)
     }
 
+    /// Returns whether the replica takes no requests only because nothing has confirmed `log`. It is
+    /// false if the archive has contradicted `log`, which a replica without the archive cannot see.
+    pub fn lacks_confirmation(&self, log: &LocalLog) -> bool {
+        matches!(self.verdict, Verdict::Hold(HoldReason::ArchiveCheck | HoldReason::NoMajority))
+            && log.get_end().position >= self.archive_end
+    }
+
     /// Updates the verdict and the record. With `is_lineage_final`, the replica will follow no epoch
     /// that its log lacks.
     pub fn update_verdict(&mut self, now: Duration, log: &LocalLog, is_lineage_final: bool) {

@@ -78,7 +78,7 @@ pub(crate) struct HandoverPolicy {
     /// When the process was last short of CPU.
     overload_time: Duration,
     last_writer_time: Duration,
-    /// When the replica last took requests, or did not lead.
+    /// When the replica last took requests, did not lead, or had evidence against its log.
     pub serving_time: Duration,
     /// Each peer's latest observations, with their arrival time.
     observations: BTreeMap<ReplicaId, (Duration, LeaderHealth)>,

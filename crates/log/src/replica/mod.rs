@@ -115,7 +115,7 @@ impl Replica {
         let leader_term = self.consensus.get_leader().map(|_| self.consensus.get_vote().term);
         let durable_index = self.is_leader().then(|| self.get_log().get_durable_index());
         self.handover.add_tick(now, leader_term, commit.index, durable_index);
-        if self.gate.verdict.accepts_requests() || !self.is_leader() {
+        if !self.is_leader() || !self.gate.lacks_confirmation(self.get_log()) {
             self.handover.serving_time = now;
         }
         let service = self.service.as_mut()?;

@@ -148,8 +148,8 @@ impl LeaderService {
             if shard_map_version > own_version {
                 let cause = format!(
                     "{worker} follows shard map version {shard_map_version}, but the log has version \
-                     {own_version}; put back the log replicas' current disks, or continue from that \
-                     map with `log force-recover`"
+                     {own_version}; keep the log's disks, which may have saved appends since, and \
+                     continue from that map with `log force-recover`"
                 );
                 let problem = Problem::new(LOST_MAP_PROBLEM, Impact::Diverged, cause);
                 self.lost_map.add_report(now, problem, &mut self.proposer);
@@ -239,8 +239,14 @@ impl LeaderService {
     pub(super) fn confirm_append(
         &mut self,
         now: Duration,
-        ConfirmAppend { acknowledged, batch }: ConfirmAppend,
+        ConfirmAppend { acknowledged, batch, ended_epochs }: ConfirmAppend,
     ) -> Result<(), ServiceError> {
+        if ended_epochs.contains(&self.epoch) {
+            let epoch = acknowledged.epoch;
+            self.propose_evidence(format!("a writer has appended in the later epoch {epoch}"));
+            // The writer repeats the request until a leader has committed the evidence.
+            return self.check_recorded_loss();
+        }
         if acknowledged.epoch != self.epoch {
             return Ok(());
         }

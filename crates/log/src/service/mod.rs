@@ -480,7 +480,13 @@ impl LeaderService {
         let writer = self.sessions.open_writer(request, &self.election, &mut self.proposer)?;
         self.admission.shares.add_session(now, writer, &self.proposer.state);
         let log_end = self.proposer.get_log_end();
-        Ok(Response::OpenedWriter(OpenedWriter { writer, log_end, epoch: self.epoch }))
+        let ended_epochs = self.proposer.state.get_lineage().list_ended_epochs();
+        Ok(Response::OpenedWriter(OpenedWriter {
+            writer,
+            log_end,
+            epoch: self.epoch,
+            ended_epochs,
+        }))
     }
 
     fn replace_shard_map(&mut self, map: EncodedShardMap) -> Reply {

@@ -28,7 +28,7 @@ pub struct OpenWriter {
 define_method!(OpenWriter, "open_writer", Writer, OpenedWriter);
 
 /// A new writer session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenedWriter {
     /// The session's id.
     pub writer: WriterId,
@@ -36,6 +36,9 @@ pub struct OpenedWriter {
     pub log_end: Position,
     /// The log's epoch. The session ends with it.
     pub epoch: Epoch,
+    /// The log's earlier epochs, which [`ConfirmAppend`] repeats.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ended_epochs: Vec<Epoch>,
 }
 
 /// Closes a writer session.
@@ -85,13 +88,16 @@ pub struct BatchId {
 
 /// Names an acknowledged append. A leader of that epoch whose log lacks it has lost records, so it
 /// gives no client a position. It refuses this request if its log is shorter.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmAppend {
     /// The end of the batch.
     #[serde(flatten)]
     pub acknowledged: SavedPosition,
     /// It shows the loss after the log has passed that position. Clients of 0.2.0 state none.
     pub batch: Option<BatchId>,
+    /// Those of the writer's session. A log in one of them lacks the whole epoch of the append.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ended_epochs: Vec<Epoch>,
 }
 define_method!(ConfirmAppend, "confirm_append", Writer, ());
 

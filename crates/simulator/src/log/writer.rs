@@ -143,7 +143,7 @@ impl SimulatedWriter {
                 self.handle_append_reply(sequence, Err(error), world, log)
             }
             Ok(Response::OpenedWriter(session)) => {
-                self.session = Some((session, Window::new(session.writer)));
+                self.session = Some((session.clone(), Window::new(session.writer)));
                 self.fences.extend(self.is_exclusive.then_some(session));
             }
             Ok(_) => self.end_session(false),

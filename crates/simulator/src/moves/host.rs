@@ -240,7 +240,7 @@ impl Site {
                 continue;
             }
             process.has_pending_request = false;
-            match (reply, process.session) {
+            match (reply, &process.session) {
                 (Ok(Response::OpenedWriter(opened)), _) => {
                     if self.hosts[index].config.archive.is_some() {
                         self.archive.check_was_owner(opened.epoch);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use surgepage_format::Position;
 use surgepage_log::{
-    GateRecord, HEALTH_PROBE_INTERVAL, HoldReason, LinkSample, RefusalReason, UNKNOWN_ADDRESS,
-    Verdict,
+    ArchiveEvent, GateRecord, HEALTH_PROBE_INTERVAL, HoldReason, LinkSample, RefusalReason,
+    UNKNOWN_ADDRESS, Verdict,
 };
 use surgepage_protocol::control::log::DiskTrust;
 use surgepage_protocol::{Epoch, ReplicaId};
@@ -73,6 +74,20 @@ impl Site {
         let copies = self.start_copies(&config);
         self.force_recovery(&copies, true).unwrap();
         old_hosts
+    }
+
+    /// Runs for longer than a handover takes, while the other members answer the probes of `leader`.
+    fn run_with_probes(&mut self, leader: usize) {
+        let members = self.members.clone();
+        for _ in 0..200 {
+            for &follower in members.iter().filter(|index| **index != leader) {
+                let (id, replica) = (self.hosts[follower].id, self.get_replica(follower).unwrap());
+                let health = replica.assess_leader();
+                let sample = LinkSample::default();
+                self.get_replica_mut(leader).unwrap().handle_probe_reply(id, sample, health);
+            }
+            self.run_for(HEALTH_PROBE_INTERVAL);
+        }
     }
 
     fn get_epoch(&self) -> Epoch {
@@ -383,18 +398,30 @@ fn leader_without_its_archive_hands_over_to_a_follower_that_serves() {
         let leader = find_leader(site).unwrap();
         members.iter().for_each(|index| site.hosts[*index].reaches_archive = *index != leader);
         let append_count = site.count_appends(&members);
-        for _ in 0..200 {
-            for &follower in members.iter().filter(|index| **index != leader) {
-                let (id, replica) = (site.hosts[follower].id, site.get_replica(follower).unwrap());
-                let health = replica.assess_leader();
-                let sample = LinkSample::default();
-                site.get_replica_mut(leader).unwrap().handle_probe_reply(id, sample, health);
-            }
-            site.run_for(HEALTH_PROBE_INTERVAL);
-        }
+        site.run_with_probes(leader);
         assert!(site.count_appends(&members) > append_count);
         site.set_archive_reachable(true);
     });
+}
+
+#[test]
+fn leader_whose_archive_contradicts_the_log_does_not_hand_over() {
+    let events = [ArchiveEvent::End(Position::MAX), ArchiveEvent::Conflict("conflict".to_owned())];
+    for event in events {
+        let mut site = Site::start(0, 3, true, true);
+        let members = site.members.clone();
+        site.set_archive_reachable(false);
+        site.restart_hosts(&members);
+        site.wait_for_append(&members);
+        let is_leader = |site: &Site, index| site.get_replica(index).unwrap().is_leader();
+        let leader = members.iter().copied().find(|index| is_leader(&site, *index)).unwrap();
+        site.get_replica_mut(leader).unwrap().handle_archive_event(event);
+        site.run_for(Duration::from_secs(1));
+        let append_count = site.count_appends(&members);
+        site.run_with_probes(leader);
+        assert!(is_leader(&site, leader));
+        assert_eq!(site.count_appends(&members), append_count);
+    }
 }
 
 #[test]

@@ -49,7 +49,11 @@ fn save_append(replica: &mut Replica, append: Append) -> [Request; 2] {
         diverged_origin: replica.compute_end_lineage().find_origin(position).map(Box::new),
         ..ReportProgress::default()
     };
-    let confirmation = ConfirmAppend { acknowledged: SavedPosition { position, epoch }, batch };
+    let confirmation = ConfirmAppend {
+        acknowledged: SavedPosition { position, epoch },
+        batch,
+        ended_epochs: Vec::new(),
+    };
     [Request::ConfirmAppend(confirmation), Request::ReportProgress(report)]
 }
 
@@ -167,6 +171,11 @@ fn shard_map_that_the_log_lacks_allows_a_forced_recovery() {
         };
         assert_eq!(RecoveryPlan::new(vec![log]).is_needed(), expected);
     }
+    // The log still takes appends, which other disks would lose.
+    call_leader(&mut replica, Request::GetSavedPosition).unwrap();
+    assert!(
+        replica.get_status().problems.iter().all(|problem| !problem.cause.contains("put back"))
+    );
 }
 
 #[test]

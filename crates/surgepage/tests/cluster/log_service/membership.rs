@@ -306,6 +306,27 @@ async fn older_disks_give_no_position_while_a_writer_knows_of_more() {
 }
 
 #[tokio::test]
+async fn older_disks_give_no_position_once_a_writer_of_a_later_epoch_has_reported() {
+    let cluster = LogCluster::start().await;
+    let end = append_text(&cluster, b"saved").await.end;
+    cluster.wait_for_all_replicas().await;
+    let [.., survivor] = cluster.find_roles::<3>().await;
+    cluster.list_replicas().into_iter().for_each(|id| copy_host(&cluster, id));
+    cluster.list_replicas().into_iter().filter(|id| *id != survivor).for_each(|id| {
+        cluster.wipe_replica(id);
+    });
+    force_recovery(&cluster, end).await.expect_success();
+    let writer = cluster.connect().open_writer().await.unwrap();
+    append_batch(&writer, generate_batch(1)).await;
+    cluster.kill_all();
+    cluster.list_replicas().into_iter().for_each(|id| restore_disk(&cluster, id));
+    cluster.start_all_replicas().await;
+    let problem = wait_for_problem(&cluster.connect(), "saved_records_lost").await;
+    assert!(problem.cause.contains("a writer has appended in the later epoch"), "{problem:?}");
+    cluster.assert_no_leader().await;
+}
+
+#[tokio::test]
 async fn disks_continue_after_another_log_has_replaced_their_marks() {
     let cluster = LogCluster::start().await;
     let end = append_text(&cluster, b"saved").await.end;
