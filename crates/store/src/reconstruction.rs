@@ -109,6 +109,11 @@ impl Plan {
         Some(Self { base: plan.base.or(Some(Content::DAMAGED)), ..plan })
     }
 
+    /// Loads no image, so that only a record which initializes the page gives a result.
+    pub fn skip_base(&mut self) {
+        self.base = self.base.and(Some(Content::DAMAGED));
+    }
+
     /// Returns whether the cached state is the page at `target`.
     #[inline]
     pub fn is_cache_hit(&self) -> bool {

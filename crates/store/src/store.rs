@@ -234,7 +234,7 @@ impl Store {
     /// Starts a read. `reply` gets its one answer, now or in a later [`Self::run_read_step`].
     /// Returns whether it waits for the replay of a chain, for which it holds no page in memory.
     pub fn start_read(&mut self, request: ReadRequest, reply: impl FnOnce(ReadReply<'_>)) -> bool {
-        let read = OpenRead { request, wait_cause: None, failure_count: 0 };
+        let read = OpenRead { request, wait_cause: None, failure_count: 0, lasting_failure: None };
         self.reads.start_read(&mut self.pages, &mut self.replay, read, reply)
     }
 

@@ -126,6 +126,9 @@ impl Reads {
             return reply(ReadReply { last_change, ..read.build_reply(Ok(Some(page))) });
         }
         plan.isolates_loads = read.failure_count > 0;
+        if read.lasting_failure.is_some() {
+            plan.skip_base();
+        }
         let needs_replay = is_behind_long_chain(pages, &plan);
         if needs_replay && read.failure_count > MAX_RETRY_COUNT {
             // A copy times the mismatch itself, and a client retries until it has lasted.
@@ -218,7 +221,15 @@ impl Reads {
     ) {
         let (read, state) = &mut self.running_reads[read_id];
         if state.load_failure.is_none() && read.request.kind != ReadKind::History {
-            apply_records(pages, read.request.page_id, state);
+            match read.lasting_failure {
+                None => apply_records(pages, read.request.page_id, state),
+                // A state without its base must not become a version.
+                Some(_) => {
+                    let page_id = read.request.page_id;
+                    pages.counters.read_cost_nanos +=
+                        state.apply_records(pages, page_id, Position::MAX).1
+                }
+            }
             if !state.get_unapplied_records().is_empty() {
                 return self.runnable_ids.push_back(read_id);
             }
@@ -227,9 +238,17 @@ impl Reads {
             self.running_reads.remove(read_id).expect("the read is running");
         self.record_bytes -= state.get_record_bytes();
         self.released_count -= usize::from(read.wait_cause == Some(WaitCause::Chain));
-        if let Some(failure) = state.load_failure {
+        let lacks_base = matches!(state.data, PageData::Unloaded(Content::DAMAGED));
+        let failure = read.lasting_failure.filter(|_| lacks_base).or(state.load_failure);
+        if let Some(failure) = failure {
             read.failure_count += 1;
             if read.failure_count <= MAX_RETRY_COUNT {
+                return self.failed_reads.push(read);
+            }
+            if matches!(read.request.kind, ReadKind::Client | ReadKind::Background)
+                && state.get_record_bytes() > 0
+                && read.lasting_failure.replace(failure).is_none()
+            {
                 return self.failed_reads.push(read);
             }
             if failure == LoadFailure::ReadError {

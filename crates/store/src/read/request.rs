@@ -4,6 +4,7 @@ use surgepage_format::{Page, PageId, Position};
 use surgepage_protocol::page_interval::PageInterval;
 
 use crate::ReadError;
+use crate::reconstruction::LoadFailure;
 
 /// Who reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +64,8 @@ pub(crate) struct OpenRead {
     pub wait_cause: Option<WaitCause>,
     /// How often its data has failed to load.
     pub failure_count: u8,
+    /// The last of those failures, once the read looks for a record that initializes the page.
+    pub lasting_failure: Option<LoadFailure>,
 }
 
 impl OpenRead {

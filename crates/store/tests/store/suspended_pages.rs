@@ -116,3 +116,19 @@ fn suspended_page_does_not_keep_the_expired_runs_of_other_pages() {
     let run_bytes = read_file(&mut harness, StoreFile::Runs).len() as u64;
     assert!(run_bytes < harness.log.end.0 / 4, "{run_bytes} of {} bytes", harness.log.end);
 }
+
+#[test]
+fn position_of_an_initializing_record_needs_no_damaged_image() {
+    let mut harness = Harness::new(1, 64 << 20);
+    damage_images(&mut harness, 1);
+    append_writes(&mut harness, 1, 5000);
+    harness.ingest_frame(usize::MAX);
+    harness.run_until_idle(Position::MAX);
+    let lost_position = harness.log.end;
+    harness.log.append_record(PAGE, Operation::Image(&[8; PAGE_SIZE]));
+    let position = harness.log.end;
+    append_writes(&mut harness, 1, 1);
+    harness.apply_everything();
+    assert_eq!(harness.read_page(PAGE, position), Ok(()));
+    assert_eq!(harness.read_page(PAGE, lost_position), Err(ReadError::Damaged));
+}
