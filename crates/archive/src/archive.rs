@@ -320,9 +320,22 @@ impl Archive {
         ShardSet((0..self.identity.shard_count).map(ShardId).collect())
     }
 
+    /// Returns this archive, or its successor from `archive create`. Another import, restore or
+    /// branch on the prefix is another cluster, even with the same `cluster_id`.
+    async fn load_current_identity(&self) -> Result<Self, ArchiveError> {
+        let current = self.clone().load_identity().await?;
+        if current.get_id() != self.get_id() && current.identity.import_source.is_some() {
+            let url = &self.config.url;
+            return Err(ArchiveError::Invalid(format!(
+                "the archive at {url} has been replaced by that of another cluster"
+            )));
+        }
+        Ok(current)
+    }
+
     /// Stores or replaces a small object. `/` in `name` separates directories.
     pub async fn put_object(&self, name: &str, contents: Bytes) -> Result<(), ArchiveError> {
-        let archive = self.clone().load_identity().await?;
+        let archive = self.load_current_identity().await?;
         archive.write_body(&build_object_path(name)?, &contents, PutMode::Overwrite).await?;
         if archive.is_copied_by_restore(name) {
             archive.update_object_index(name, true).await?;
@@ -346,9 +359,9 @@ impl Archive {
 
     /// Deletes an object from [`Self::put_object`], if it exists.
     pub async fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
-        let path = build_object_path(name)?;
+        let (path, archive) = (build_object_path(name)?, self.load_current_identity().await?);
         if self.is_copied_by_restore(name) {
-            self.clone().load_identity().await?.update_object_index(name, false).await?;
+            archive.update_object_index(name, false).await?;
         }
         self.backend.delete(&path).await
     }

@@ -97,3 +97,17 @@ async fn detachment_fails_while_a_deletion_may_commit() -> Result<()> {
     branch.archive.detach_branch(branch.build_options()).await?;
     branch.assert_pages_match(650).await
 }
+
+#[tokio::test]
+async fn handle_of_a_deleted_branch_changes_no_object_of_the_next_one() -> Result<()> {
+    let parent = create_parent().await?;
+    parent.archive.put_object("name", "parent".into()).await?;
+    let deleted = parent.create_branch(650, 8, 1).await?;
+    Archive::delete_branch(&deleted.config).await?;
+    parent.archive.create_branch(&deleted.config).await?;
+    assert_error(deleted.archive.put_object("name", "deleted".into()).await, "replaced");
+    assert_error(deleted.archive.delete_object("name").await, "replaced");
+    let contents = Archive::open(&deleted.config).await?.get_object("name").await?;
+    assert_eq!(contents, Some("parent".into()));
+    Ok(())
+}
