@@ -17,7 +17,7 @@ def check_event_loop() -> None:
     public way to detect this.
     """
     thread: Any = threading.current_thread()
-    # Importing that module fails after the main thread has returned. Without it, no executor exists.
+    # Importing it fails after the main thread has returned. Without it, no executor exists.
     worker = getattr(sys.modules.get("concurrent.futures.thread"), "_worker", None)
     if worker is not None and getattr(thread, "_target", None) is worker:
         # The first argument of `_worker` is a weak reference to its executor.
