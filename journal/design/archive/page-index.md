@@ -50,7 +50,16 @@ A pin in a bucket's replica does not reach the original's retention, so the runb
 
 ## Measured
 
-[docs/archive.md](../../../docs/archive.md#speed) has the current figures, and [loading.md](loading.md) the rebuild.
+`cargo run --release --example measure_archive -- DIR` uses SeaweedFS with 20 ms added to each request. These are three runs in memory, on busy 2.1 GHz Xeon CPUs.
+
+| Step | Result |
+|---|---|
+| An old read with empty caches, p99, after 0.1 and 1 GB of log | 153-167 and 209-252 ms |
+| `branch create` or `restore` to the first page, for 0.3 and 15 GB | 2.1-2.4 and 2.4-3.3 s |
+| The first page after every server is wiped | 0.4-0.5 s |
+| Either command with `--at` to a PostgreSQL query | 7-9 s on idle CPUs, else 8-12 s |
+| [A load by four workers](loading.md), without log and with half as much log as pages | 1,050 and 400 MB/s |
+| [Uploads](slow-requests.md) of 700 MB/s for 9 s, with 50 ms and stalled requests | At most 4.2 s behind |
 
 ### Three runs of each line
 

@@ -57,3 +57,14 @@ A segment supersedes any later entries of the earlier ones. Recovery reads every
 
 Every read checks the checksums. A damaged entry is fetched from another replica and rewritten in place. A scrub reads
 all but the newest 64 MiB at 5 MB/s, with ten minutes between passes.
+
+## The data directory
+
+| File | Contents |
+|---|---|
+| [`identity.toml`](../../../crates/disk/src/directory.rs), [`settings.toml`](../../../crates/log-server/src/fixed_settings.rs), [`import.toml`](../../../crates/log-server/src/import_record.rs) | The cluster and node, the fixed settings, and whether pages were imported |
+| [`gate.toml`](../../../crates/log-server/src/gate_record.rs) | The replicas' addresses, and any refusal to serve |
+| `vote`, `*.segment` | The term and vote; a state snapshot followed by entries. [Layout](#files) |
+| [`mirror/`](../../../crates/log-server/src/archive/mirror.rs), [`metadata/`](../../../crates/log-server/src/archive/metadata_copy.rs) | Copies of the archive objects that a database needs to open |
+
+The [high-water mark and the witness](../../../docs/architecture.md#empty-and-older-disks) are outside the data directory.

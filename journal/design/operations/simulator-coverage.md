@@ -11,7 +11,8 @@ cargo run -p surgepage-simulator --example simulate -- --first-seed 57 --trace
 
 It steps the shipped log replica and its storage, pushback, the planner, the whole worker, and the client's choice of copies,
 hedging and writer window. A run is a function of its seed: a failure prints the seed, and `--trace` replays it with its
-faults and the workers' logs. Each seed draws a cluster and a mix of faults, injects them under load, and heals everything.
+faults and the workers' logs. Each seed draws a cluster and a mix of faults, injects them under load, and heals everything
+but the page servers' bad sectors and small limits.
 It then requires progress, also while one page server is paused or down.
 
 | Part | Faults |
@@ -37,3 +38,12 @@ with real processes cover those.
 sync, serving uncommitted log, trimming early and keeping a lost log's saved position. A
 test activates each one and requires a failing seed. They compile only with debug assertions, so a
 release build has none.
+
+## Moves and failover
+
+In 100 of every 440 seeds, one log replica also moves between hosts, and in 40 only a deposed leader's log survives.
+
+With `--moves`, a seed instead moves, copies and replaces log replicas, with an archive that fails, is lost and writes late. It checks that
+no position is acknowledged twice in an epoch, and that the log and the archive keep every acknowledged append.
+
+With `--failover`, the replicas elect a primary among modeled compute nodes. It checks that each fence names its predecessor, and that no fault of the log replaces a healthy primary.

@@ -113,7 +113,7 @@ leave at least one more for interrupts. A second table compares bounds on apply 
 1. For each phase, `plan` derives image rewrites from the write skew, the lag bound and the chain
    limit. A burst that fits in the bound and in memory puts most of them off. Disk reads follow from the read
    skew, a cache of 6% of the data, reads at old positions, and pending records beyond memory.
-2. A [probe](../../../docs/benchmarks.md) gives the relative costs of these operations.
+2. A [probe](#the-hardwares-limits) gives the relative costs of these operations.
 3. A trial gives their level. One real page server with up to four workers gets the heaviest phase's
    mix, with more log than it can replay. The plan uses 80% of the load at which pushback settles.
 
@@ -129,3 +129,25 @@ In the burst of month-end.toml at `--scale 0.05 --time-scale 0.025 --no-archive`
 | Disk reads for clients | 8,100 | 7,100 cache misses |
 
 The predicted capacity has not been compared with the largest load that holds in this release. Confirm a plan with `bench`.
+
+## The hardware's limits
+
+On a 32-core Linux VM, with a release build:
+
+```sh
+surgepage probe --data-dir DIR
+```
+
+| Step | Cost |
+|---|---|
+| Copy and checksum a page that is not in the CPU cache | 1.5 us |
+| Load from memory that is not in the CPU cache | 296 ns |
+| Redo a 130-byte insert | 72 ns |
+| Receive a request and send 1, 4 or 16 pages over loopback | 9.9, 2.1 or 1.3 us of CPU for each page |
+| The same for one page, from a sleeping thread | 41 us of CPU |
+| Random page read, 64 in flight or alone | 4.9 or 42 us of CPU |
+| Random page reads; random page writes | 84,000; 86,000 a second |
+| Sequential read; sequential write | 1,570; 2,630 MB/s |
+| Durable page write | 173 us |
+
+`cargo run --release --example stages` measures one page server core against these costs.

@@ -52,3 +52,13 @@ Five runs in a row beside busy loops, and a run on two cores, were not made: by 
 
 nextest hides the output of a passing test, and so the message of one that skips itself. A missing PostgreSQL is now a failure if micromamba exists,
 and otherwise `run-tests` ends with a notice.
+
+## Tests of known issues
+
+| Tests | Marker | Accepted failure |
+|---|---|---|
+| `python/known_issues`, on real processes | `@known_issue`, a strict `xfail` | Only that of `check_promise`. The set-up uses `assert`. |
+| Rust, beside the other tests of their code | `#[should_panic(expected = "known issue: ...")]` | Only a panic with that message. |
+
+Such a test must fail in every run, also on two busy cores. Each Python test has a loopback address of its own.
+A fix removes the marker and the issue's row.

@@ -1,6 +1,6 @@
 //! Saturates each stage of one page server core by itself: cached reads, disk reads and indexing.
 //!
-//! `docs/benchmarks.md` sets the results beside the rooflines from `surgepage probe`.
+//! `journal/design/operations/sizing.md` has the rooflines from `surgepage probe`.
 
 mod database;
 mod readers;
