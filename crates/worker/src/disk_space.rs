@@ -17,6 +17,14 @@ const MEASUREMENT_INTERVAL_BYTES: u64 = 1 << 20;
 /// Covers one worker's unfinished writes and a commit.
 const RESERVE_BYTES: u64 = 16 << 20;
 
+/// Saved log that a worker has yet to index may take the larger of these fractions of its reserve
+/// and of its usable space. Replay, a commit and the last batches need the rest of the reserve.
+const UNINDEXED_RESERVE_DIVISOR: u64 = 8;
+const UNINDEXED_SPACE_DIVISOR: u64 = 32;
+
+/// With this much usable space for each worker, only the lag limits bound that log.
+const UNLIMITED_USABLE_BYTES: u64 = 2 << 30;
+
 /// A file system needs some free space for the metadata of an allocation.
 const METADATA_BYTES: u64 = 256 << 10;
 
@@ -40,6 +48,9 @@ pub(crate) struct DiskBudget {
     pub is_replay_stopped: bool,
     /// How much log the worker can still index to reach a truncation.
     pub truncation_reserve_bytes: u64,
+    /// How many bytes of saved entries may wait for indexing. A truncation follows them, so this
+    /// falls to a part of the reserve as the disk fills. `None` while there is no limit.
+    pub max_unindexed_bytes: Option<u64>,
     reserve_bytes: u64,
     /// Half of this worker's share of the free space.
     max_compaction_bytes: u64,
@@ -86,12 +97,16 @@ impl DiskBudget {
                 .saturating_sub(margin_bytes + missing_reserve_bytes)
         };
         let min_spare_bytes = (total_bytes as f64 * MIN_SPACIOUS_FRACTION) as u64;
+        let max_unindexed_bytes = (margin_bytes / UNINDEXED_RESERVE_DIVISOR)
+            .max(usable_bytes as u64 / UNINDEXED_SPACE_DIVISOR);
         Self {
             usage: 1.0 - free_fraction,
             is_nearly_full: free_fraction < 1.0 - SCARCE_USAGE
                 && count_spare_bytes() < min_spare_bytes.max(4 * margin_bytes),
             is_replay_stopped: free_bytes < margin_bytes / 4 + missing_reserve_bytes / 2,
             truncation_reserve_bytes: truncation_reserve_bytes / worker_count,
+            max_unindexed_bytes: (usable_bytes as u64 / worker_count < UNLIMITED_USABLE_BYTES)
+                .then_some(max_unindexed_bytes.div_ceil(worker_count)),
             reserve_bytes: margin_bytes.div_ceil(worker_count),
             max_compaction_bytes: free_bytes / worker_count / 2,
         }

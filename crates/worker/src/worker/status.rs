@@ -7,7 +7,9 @@ use surgepage_format::{PageId, Position};
 use surgepage_protocol::ServiceError;
 use surgepage_protocol::control::page_server::{FindIndexedPages, WorkerStatus};
 use surgepage_protocol::control::problem::{Impact, Problem};
-use surgepage_protocol::control::progress::{MemoryHeadroom, ReportProgress};
+use surgepage_protocol::control::progress::{
+    MemoryHeadroom, ReportProgress, Resource, ResourceLimit,
+};
 use surgepage_protocol::{Epoch, ProtocolVersion};
 use surgepage_store::Store;
 
@@ -60,6 +62,8 @@ impl<H: Host> Worker<H> {
         let positions = state.store.get_positions();
         let is_diverged = state.readiness == Readiness::Diverged;
         let headroom = state.measure_memory_headroom(&self.io.host);
+        let mut limits = self.replay.compute_limits();
+        limits.extend(self.compute_unindexed_log_limit());
         ReportProgress {
             worker: state.id,
             protocol_version: ProtocolVersion::CURRENT,
@@ -68,12 +72,12 @@ impl<H: Host> Worker<H> {
             checkpointed: positions.checkpointed,
             applied: positions.applied,
             replay_progress: state.estimate_replay_progress(),
-            limits: self.replay.compute_limits(),
+            limits,
             scarce_resource: self.replay.get_sample().find_scarce_resource(state.is_serving()),
             full_resource: state.find_full_resource(headroom),
             has_truncation_reserve: state.disk_space.budget.has_truncation_reserve()
                 && !state.is_memory_exhausted(&self.io.host),
-            memory_headroom: self.scale_to_all_shards(headroom).map(Box::new),
+            memory_headroom: self.scale_headroom(headroom).map(Box::new),
             shard_map_version: state.assignment.shards.map.version,
             loading_shard_count: state.assignment.loading_count,
             is_load_deferred: self.loader.get_deferral_cause().is_some(),
@@ -93,7 +97,23 @@ impl<H: Host> Worker<H> {
         }
     }
 
-    fn scale_to_all_shards(&self, headroom: MemoryHeadroom) -> Option<MemoryHeadroom> {
+    /// Returns the limit that keeps a truncation within the disk's reserve, unless the bound on the
+    /// apply lag or a full disk is stricter. The leader paces writers for a copy that catches up.
+    fn compute_unindexed_log_limit(&self) -> Option<ResourceLimit> {
+        let window_bytes =
+            self.scale_to_all_shards(self.state.disk_space.budget.max_unindexed_bytes?)?;
+        let is_needed = window_bytes < self.replay.get_max_apply_lag_bytes()
+            && self.state.is_serving()
+            && !self.is_disk_full();
+        is_needed.then(|| ResourceLimit {
+            resource: Resource::ReceiveLag,
+            position_limit: self.state.get_received_position() + window_bytes,
+            window_bytes,
+        })
+    }
+
+    /// Converts this worker's `byte_count` to that of all shards. Returns `None` if it holds none.
+    fn scale_to_all_shards(&self, byte_count: u64) -> Option<u64> {
         let shards = &self.state.assignment.shards;
         // Stripes are spread evenly over the shards. Until the map arrives, it may hold them all.
         let (shard_count, held_count) = if shards.map.version == 0 {
@@ -101,13 +121,14 @@ impl<H: Host> Worker<H> {
         } else {
             (shards.map.shards.len(), shards.held.len())
         };
-        let scale_bytes = |byte_count: u64| {
-            byte_count.saturating_mul(shard_count as u64).checked_div(held_count as u64)
-        };
+        byte_count.saturating_mul(shard_count as u64).checked_div(held_count as u64)
+    }
+
+    fn scale_headroom(&self, headroom: MemoryHeadroom) -> Option<MemoryHeadroom> {
         Some(MemoryHeadroom {
-            free_bytes: scale_bytes(headroom.free_bytes)?,
-            index_bytes: scale_bytes(headroom.index_bytes)?,
-            reserve_bytes: scale_bytes(headroom.reserve_bytes)?,
+            free_bytes: self.scale_to_all_shards(headroom.free_bytes)?,
+            index_bytes: self.scale_to_all_shards(headroom.index_bytes)?,
+            reserve_bytes: self.scale_to_all_shards(headroom.reserve_bytes)?,
         })
     }
 

@@ -146,6 +146,23 @@ async fn truncation_frees_a_disk_that_another_process_filled_under_load() {
 }
 
 #[tokio::test]
+async fn truncation_frees_a_disk_that_was_filled_while_its_server_lagged() {
+    let Some(disk) = mount_small_disk() else { return };
+    let mut scenario = start_with_large_file(&disk).await;
+    let end = scenario.history.end;
+    scenario.wait_for_status("the log is applied", |status| status.applied == end).await;
+    scenario.cluster.pause(SERVER);
+    // These 32 MiB exceed the reserve, so the leader must refuse a part of them.
+    for block in (12_800..).step_by(64).take(64) {
+        if scenario.try_append_batch(encode_pages(block..block + 64)).await.is_none() {
+            break;
+        }
+    }
+    scenario.fill_disk(&disk);
+    scenario.assert_truncation_frees_disk(&[]).await;
+}
+
+#[tokio::test]
 async fn another_process_cannot_take_the_rest_of_a_used_reserve() {
     let Some(disk) = mount_small_disk() else { return };
     let mut scenario = start_with_large_file(&disk).await;
