@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::maybe_done;
 use surgepage_archive::{Archive, ArchiveError};
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
@@ -239,6 +240,39 @@ async fn check_interruptions(setup: &[Command], command: Command) -> Result<()> 
         }
     }
     Ok(())
+}
+
+/// Pauses the detachment and then the deletion after each of their writes. The detachment resumes first.
+#[tokio::test]
+async fn concurrent_deletion_never_removes_a_detached_cluster() -> Result<()> {
+    let (world, mut model) = (World::create().await?, Model::default());
+    for command in [CreateBranch, StartNodes] {
+        world.run_command(command, &mut model).await?;
+    }
+    let initial_objects = world.store.lock_state().objects.clone();
+    for detach_write_count in 1.. {
+        for delete_write_count in 1.. {
+            world.reset_objects(&initial_objects);
+            let (mut detach_model, mut delete_model) = (model.clone(), model.clone());
+            let mut detach = Box::pin(maybe_done(world.run_command(Detach, &mut detach_model)));
+            let mut delete = Box::pin(maybe_done(world.run_command(Delete, &mut delete_model)));
+            if world.store.advance_command(detach_write_count, &mut detach).await {
+                return detach.as_mut().take_output().unwrap();
+            }
+            let has_finished = world.store.advance_command(delete_write_count, &mut delete).await;
+            detach.as_mut().await;
+            delete.as_mut().await;
+            let results = [detach, delete].map(|mut run| run.as_mut().take_output().unwrap());
+            let context = format!("{detach_write_count}, {delete_write_count} writes: {results:?}");
+            let child_id = world.check_cluster(&world.child, &model).await?;
+            ensure!(results[0].is_err() || results[1].is_err(), "{context}");
+            ensure!(results[1].is_ok() == child_id.is_none(), "{context}");
+            if has_finished {
+                break;
+            }
+        }
+    }
+    unreachable!("the detachment has a finite number of writes")
 }
 
 #[tokio::test]

@@ -32,6 +32,7 @@ pub struct StoreState {
     pub damaged_prefix: Option<String>,
     /// Whether listings also have the directories of deleted objects, as in a versioned bucket.
     pub is_versioned: bool,
+    write_count: usize,
     deleted_keys: BTreeSet<String>,
     /// The key id of the current client. Earlier clients have crashed.
     client_id: usize,
@@ -97,6 +98,22 @@ impl MockStore {
         let mut state = self.lock_state();
         state.remaining_write_count = None;
         Ok(state.held_write.take())
+    }
+
+    /// Polls `command` until the store has applied `write_count` more writes. Returns whether the
+    /// command has finished instead.
+    pub async fn advance_command(
+        &self,
+        write_count: usize,
+        command: &mut (impl Future + Unpin),
+    ) -> bool {
+        let final_count = self.lock_state().write_count + write_count;
+        let has_paused = || self.lock_state().write_count >= final_count;
+        std::future::poll_fn(|context| match has_paused() {
+            true => std::task::Poll::Ready(false),
+            false => std::pin::Pin::new(&mut *command).poll(context).map(|_| true),
+        })
+        .await
     }
 
     fn get_credentials_path(&self) -> PathBuf {
@@ -175,6 +192,7 @@ impl StoreState {
         &mut self,
         WriteRequest { key, body, is_conditional }: WriteRequest,
     ) -> bool {
+        self.write_count += 1;
         let Some(body) = body else {
             self.deleted_keys.extend(self.is_versioned.then(|| key.clone()));
             return self.objects.remove(&key).is_some();
