@@ -1,7 +1,10 @@
-//! Makes a base backup from a node in recovery consistent.
+//! Makes a base backup complete, and one from a node in recovery consistent.
 
 use std::ffi::c_int;
+use std::io;
 
+use crate::descriptor::Segment;
+use crate::file_lengths::check_length;
 use crate::postgres;
 use crate::wal_control::GetCurrentReplayRecPtr;
 
@@ -11,6 +14,12 @@ unsafe extern "C" {
 
 pub fn is_taking_backup() -> bool {
     get_backup_status() != 0
+}
+
+/// Fails in a base backup if another program has cut `segment`. A backup takes the length from
+/// `lstat`, and pads a file that ends earlier with zeros.
+pub fn check_copied_segment(segment: &Segment) -> io::Result<()> {
+    if is_taking_backup() { check_length(segment, segment.file.get_length()?) } else { Ok(()) }
 }
 
 /// Runs after a read. A backup's WAL ends at `minRecoveryPoint`, which must not precede any of its

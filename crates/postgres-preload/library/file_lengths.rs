@@ -7,13 +7,16 @@
 //! snapshot needs no later length, because recovery from it replays the later extensions.
 
 use std::cell::{Cell, UnsafeCell};
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::descriptor::Segment;
 use crate::file_journal::append_line;
+use crate::libc;
 use crate::page_cache::PageKey;
 use crate::postgres::{self, LockMode, MAIN_FORK};
 use crate::retention::PAGE_BYTES;
@@ -47,6 +50,15 @@ struct Entry {
 impl Entry {
     fn has_segment(&self, segment: &Segment) -> bool {
         self.segment.get_page_key(0) == segment.get_page_key(0)
+    }
+
+    /// Returns the recorded length of `segment`, whose file is `path`, or 0 if none is known.
+    fn read_page_count(&self, segment: &Segment, path: &str) -> u64 {
+        if self.has_segment(segment) && self.page_count > 0 {
+            self.page_count
+        } else {
+            find_location(path).map_or(0, |location| location.read_page_count().into())
+        }
     }
 
     fn move_to_journal(&mut self) {
@@ -86,12 +98,7 @@ pub fn check_length(segment: &Segment, length: u64) -> io::Result<()> {
     let Some(path) = segment.format_main_fork_path() else { return Ok(()) };
     let (mut expected_length, mut is_cut) = (0, false);
     visit_entry(segment, |entry| {
-        let page_count = if entry.has_segment(segment) && entry.page_count > 0 {
-            entry.page_count
-        } else {
-            find_location(&path).map_or(0, |location| location.read_page_count().into())
-        };
-        expected_length = page_count * PAGE_BYTES as u64;
+        expected_length = entry.read_page_count(segment, &path) * PAGE_BYTES as u64;
         // An extension may have followed `length`. The descriptor can also be that of a dropped file.
         is_cut = length < expected_length
             && std::fs::metadata(&path).is_ok_and(|file| file.len() < expected_length);
@@ -104,6 +111,30 @@ pub fn check_length(segment: &Segment, length: u64) -> io::Result<()> {
         CHECKED_LENGTHS.with(|lengths| lengths[index].set(state));
     }
     Ok(())
+}
+
+/// Runs after `open` has failed, and keeps `errno`. If another program has removed `path`, a segment
+/// after the first, it creates an empty file that fails [`check_length`]. Returns whether it has.
+///
+/// PostgreSQL takes any failure to open such a segment for the end of the relation.
+pub fn replace_removed_segment(path: &str) -> bool {
+    let Some(segment) = Segment::from_path(-1, path).filter(|file| file.first_page.block > 0)
+    else {
+        return false;
+    };
+    let (error, mut is_removed) = (io::Error::last_os_error(), false);
+    // PostgreSQL discards the length before its own removal of the file.
+    visit_entry(&segment, |entry| {
+        is_removed = entry.read_page_count(&segment, path) > 0
+            && std::fs::exists(path).is_ok_and(|exists| !exists);
+    });
+    if is_removed {
+        append_line('!', path);
+        let _ = File::options().append(true).create(true).mode(0o600).open(path);
+    }
+    // SAFETY: the pointer is this thread's `errno`.
+    unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO) };
+    is_removed
 }
 
 fn find_location(path: &str) -> Option<LengthLocation> {

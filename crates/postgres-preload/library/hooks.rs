@@ -6,10 +6,11 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::{io, slice};
 
+use crate::backup::check_copied_segment;
 use crate::cancellation::crash_if_page_is_locked;
 use crate::descriptor::{OpenFile, Segment, get_open_file, set_open_file};
 use crate::direct_reads::refuse_direct_read;
-use crate::file_lengths::{check_length, record_length};
+use crate::file_lengths::{check_length, record_length, replace_removed_segment};
 use crate::libc::{self, IoVector, SparseFile};
 use crate::page_images::record_file_creation;
 use crate::retention::PAGE_BYTES;
@@ -33,12 +34,22 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: u32) -> c_int
     let open_file = || file_journal::open_and_record(path, flags, open_with_flags);
     let mut descriptor = open_file();
     if descriptor < 0
-        && (wal_history::fetch_missing_segment(path, flags) || unlogged::remove_stale_forks(path))
+        && (wal_history::fetch_missing_segment(path, flags)
+            || unlogged::remove_stale_forks(path)
+            || (flags & libc::O_CREAT == 0 && replace_removed_segment(path)))
     {
         descriptor = open_file();
     }
     if descriptor >= 0 {
         let mut file = OpenFile::from_path(descriptor, path);
+        if let Some(OpenFile::Relation(segment)) = file
+            && flags & libc::O_ACCMODE == 0
+            && let Err(error) = check_copied_segment(&segment)
+        {
+            // SAFETY: the descriptor has just been opened, and nothing else has it.
+            unsafe { libc::close(descriptor) };
+            return convert_result(Err(error)) as c_int;
+        }
         if let Some(OpenFile::Relation(segment) | OpenFile::InitFork(segment)) = file
             && flags & libc::O_CREAT != 0
         {

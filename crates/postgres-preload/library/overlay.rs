@@ -53,6 +53,9 @@ pub fn read_pages(
 ) -> io::Result<usize> {
     wait_for_restored_pages()?;
     let page_count = count_pages(segment)?;
+    if first_index + pages.len() as u64 > page_count {
+        crate::backup::check_copied_segment(segment)?;
+    }
     pages.truncate(page_count.saturating_sub(first_index) as usize);
     let indexes = first_index..first_index + pages.len() as u64;
     let mut is_cached = cache::read_pages(segment, first_index, &mut pages);

@@ -142,6 +142,42 @@ fn statement_on_a_cut_relation_file_fails_and_changes_nothing() -> Result<()> {
 }
 
 #[test]
+fn statement_on_a_relation_without_its_last_segment_fails() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let mut primary = database.start_node(&["-cautovacuum=off"])?;
+    let path =
+        primary.endpoint.run_sql("create table t (n int); select pg_relation_filepath('t')")?;
+    let path = primary.get_data_directory().join(path);
+    // Empty pages fill the first segment without a gigabyte of WAL.
+    fs::File::options().write(true).open(&path)?.set_len(1 << 30)?;
+    primary.endpoint.run_sql("insert into t select generate_series(1, 1000)")?;
+    let query = "select count(*) from t where ctid >= '(131071,0)'";
+    assert_eq!(primary.endpoint.run_sql(query)?, "1000");
+    fs::remove_file(path.with_extension("1"))?;
+    let result = primary.endpoint.run_sql(query);
+    assert!(result.is_err(), "{result:?}");
+    assert!(!primary.wait_for_exit()?.success());
+    assert!(primary.read_log().contains("another program"), "{}", primary.read_log());
+    Ok(())
+}
+
+#[test]
+fn base_backup_of_a_cut_relation_file_fails() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&["-cautovacuum=off"])?;
+    let path = primary.endpoint.run_sql(
+        "create table t as select generate_series(1, 1000); select pg_relation_filepath('t')",
+    )?;
+    publish_snapshot(&primary)?;
+    let mut node = database.start_node(&["--read-node"])?;
+    fs::File::options().write(true).open(node.get_data_directory().join(path))?.set_len(8192)?;
+    assert!(node.endpoint.take_base_backup(&[]).is_err());
+    assert!(!node.wait_for_exit()?.success());
+    assert!(node.read_log().contains("another program"), "{}", node.read_log());
+    Ok(())
+}
+
+#[test]
 fn damaged_prepared_transaction_is_refused_by_an_import_and_outlasts_a_primary() -> Result<()> {
     let Some(installation) = Installation::find_for_test() else { return Ok(()) };
     let flip_bit = |data_directory: &Path| {
