@@ -4,7 +4,7 @@
 //! A row counts only if it is certain to be current, so a complete directory has every such file.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -38,7 +38,7 @@ const INVALID_DATABASE_LIMIT: u32 = -2_i32 as u32;
 // Offsets in a row of `pg_class`.
 const FILE_NUMBER_OFFSET: usize = 88;
 const TABLESPACE_OFFSET: usize = 92;
-const PERSISTENCE_OFFSET: usize = 118;
+pub const PERSISTENCE_OFFSET: usize = 118;
 
 // Bits of a row's `t_infomask`.
 const XMAX_LOCK_ONLY: u16 = 0x80;
@@ -91,7 +91,7 @@ pub fn check_relations(
 impl CatalogReader<'_> {
     fn check_database(&mut self, default_tablespace: u32, database: u32, name: &str) -> Result<()> {
         let rows = self.read_mapped_catalog(default_tablespace, database, PG_CLASS_ID, name)?;
-        let mut permanent_relations = BTreeMap::new();
+        let (mut relations, mut unlogged_relations) = (BTreeMap::new(), BTreeMap::new());
         for row in rows.iter().filter(|row| row.len() > KIND_OFFSET) {
             let fork = match row[PERSISTENCE_OFFSET] {
                 b'p' => Fork::Main,
@@ -111,13 +111,16 @@ impl CatalogReader<'_> {
                 let file = RelationFile { tablespace, database, relation, fork };
                 self.check_file(file, &format!("relation {} of {name}", read_name(row)))?;
                 if row[PERSISTENCE_OFFSET] == b'p' {
-                    permanent_relations.insert(read_u32(row, 0), Relation { file, row });
+                    relations.insert(read_u32(row, 0), Relation { file, row });
+                } else if fork == Fork::Main {
+                    unlogged_relations.insert(read_u32(row, 0), Relation { file, row });
                 }
             }
         }
-        check_empty_files(self, &permanent_relations, name)?;
+        check_empty_files(self, &relations, name)?;
         if self.checks_lengths {
-            check_short_files(self, &permanent_relations, name)?;
+            relations.append(&mut unlogged_relations);
+            check_short_files(self, &relations, name)?;
         }
         Ok(())
     }
@@ -195,6 +198,11 @@ impl CatalogReader<'_> {
         lengths.map(|length| (length / PAGE_SIZE as u64) as u32).sum()
     }
 
+    /// Returns the blocks of `file` that are holes, because a backup's WAL has added later ones.
+    pub fn list_absent_blocks(&self, file: RelationFile) -> BTreeSet<u32> {
+        self.backup.map(|(pages, _)| pages.list_absent_blocks(file)).unwrap_or_default()
+    }
+
     /// `block` must be below the result of [`Self::count_pages`].
     pub fn read_page(&self, file: RelationFile, block: u32) -> Result<Page> {
         let (mut page, index) = ([0; PAGE_SIZE], block % SEGMENT_BLOCKS);
@@ -250,7 +258,7 @@ impl CatalogReader<'_> {
 }
 
 /// Returns the tuples of a heap page that have at least a header.
-fn list_tuples(page: &Page) -> impl Iterator<Item = &[u8]> {
+pub fn list_tuples(page: &Page) -> impl Iterator<Item = &[u8]> {
     const HEADER_BYTES: usize = 24;
     const NORMAL_POINTER: u32 = 1;
     let pointers = page.get(HEADER_BYTES..(&page[12..]).get_u16_le().into()).unwrap_or_default();

@@ -21,13 +21,14 @@ pub const KIND_OFFSET: usize = 119;
 // Offsets in a row of `pg_index`, which starts with the index's id.
 const TABLE_OFFSET: usize = 4;
 const IS_VALID_OFFSET: usize = 18;
+const COLUMN_VECTORS_OFFSET: usize = 24;
 
 pub const HEAP: u32 = 2;
 pub const BTREE: u32 = 403;
 /// B-tree, hash, GiST, GIN, BRIN and SP-GiST. Each has a first page even without entries.
 pub const INDEX_METHODS: [u32; 6] = [BTREE, 405, 783, 2742, 3580, 4000];
 
-/// A permanent relation, and its row of `pg_class`.
+/// A relation, and its row of `pg_class`.
 pub struct Relation<'a> {
     pub file: RelationFile,
     pub row: &'a [u8],
@@ -42,9 +43,12 @@ impl Relation<'_> {
         read_u32(self.row, PAGE_COUNT_OFFSET).cast_signed().max(0).cast_unsigned()
     }
 
+    pub fn get_row_count_in_statistics(&self) -> f32 {
+        f32::from_bits(read_u32(self.row, ROW_COUNT_OFFSET))
+    }
+
     fn has_rows_in_statistics(&self) -> bool {
-        self.get_page_count_in_statistics() > 0
-            && f32::from_bits(read_u32(self.row, ROW_COUNT_OFFSET)) > 0.0
+        self.get_page_count_in_statistics() > 0 && self.get_row_count_in_statistics() > 0.0
     }
 }
 
@@ -68,7 +72,7 @@ pub fn check_empty_files(
             reader.directory.display()
         )
     };
-    for (index, table) in indexes {
+    for ValidIndex { index, table, .. } in indexes {
         if INDEX_METHODS.contains(&index.get_access_method()) && is_empty(index)? {
             return refuse_relation(index, "it is a valid index: the copy is incomplete");
         }
@@ -101,15 +105,30 @@ pub fn check_empty_files(
     Ok(())
 }
 
-/// Returns each valid index among `relations`, with its table.
+pub struct ValidIndex<'a, 'b> {
+    pub index: &'a Relation<'b>,
+    pub table: &'a Relation<'b>,
+    pub may_be_partial: bool,
+}
+
+/// Returns whether a `row` of `pg_index` has `indexprs` or `indpred`, which follow four vectors.
+fn has_expression(row: &[u8]) -> bool {
+    let skip_vector = |offset: usize, _| {
+        let length = read_u32(row.get(offset..offset + 4)?, 0) as usize >> 2;
+        Some((offset + length).next_multiple_of(4))
+    };
+    (0..4).try_fold(COLUMN_VECTORS_OFFSET, skip_vector).is_none_or(|end| end < row.len())
+}
+
+/// Returns each valid index among `relations`.
 pub fn list_valid_indexes<'a, 'b>(
     reader: &mut CatalogReader,
     relations: &'a BTreeMap<u32, Relation<'b>>,
-) -> Result<Vec<(&'a Relation<'b>, &'a Relation<'b>)>> {
+) -> Result<Vec<ValidIndex<'a, 'b>>> {
     let Some(catalog) = relations.get(&PG_INDEX_ID) else { return Ok(Vec::new()) };
     let find_relations = |row: &Vec<u8>| {
         let [index, table] = [0, TABLE_OFFSET].map(|offset| relations.get(&read_u32(row, offset)));
-        index.zip(table)
+        Some(ValidIndex { index: index?, table: table?, may_be_partial: has_expression(row) })
     };
     let rows = reader.read_rows(catalog.file)?;
     let valid_rows = rows.iter().filter(|row| row.get(IS_VALID_OFFSET) == Some(&1));

@@ -112,6 +112,15 @@ impl BackupPages {
         ends.chain(last_change.map(|(page_id, _)| page_id.block + 1)).max().unwrap_or(0)
     }
 
+    /// Returns the blocks of `file`, below its length, that neither the backup nor its WAL has.
+    pub fn list_absent_blocks(&self, file: RelationFile) -> BTreeSet<u32> {
+        let is_absent = |block: &u32| {
+            let page_id = file.get_page_id(*block);
+            self.find_segment(page_id).is_none() && !self.changed_offsets.contains_key(&page_id)
+        };
+        (0..self.count_pages(file)).filter(is_absent).collect()
+    }
+
     /// Rewrites each page that has pending records, on every core.
     fn apply_pending_records(&mut self) -> Result<()> {
         let pages = Vec::from_iter(std::mem::take(&mut self.pending_records));

@@ -6,11 +6,17 @@ use surgepage_format::{PAGE_SIZE, Page};
 use surgepage_postgres::Fork;
 use surgepage_postgres_preload::retention::{is_page_new, iterate_items, read_u16};
 
-use super::catalog::{CatalogReader, read_name, read_u32};
-use super::empty_files::{BTREE, HEAP, INDEX_METHODS, KIND_OFFSET, Relation, list_valid_indexes};
+use super::catalog::{CatalogReader, PERSISTENCE_OFFSET, list_tuples, read_name, read_u32};
+use super::empty_files::{
+    BTREE, HEAP, INDEX_METHODS, KIND_OFFSET, Relation, ValidIndex, list_valid_indexes,
+};
 use crate::error::{Result, refuse};
 
 const HEADER_BYTES: usize = 24;
+/// PostgreSQL extends a table by at most this many pages at once, and uses the first of them.
+const MAX_EXTENSION_PAGE_COUNT: u32 = 64;
+/// By default, `ANALYZE` counts every row of a table with at most this many pages.
+const SAMPLE_PAGE_COUNT: u32 = 30_000;
 
 /// Fails if one of `relations`, which are those of `database` by their ids, has lost its last pages.
 pub fn check_short_files(
@@ -32,25 +38,47 @@ pub fn check_short_files(
         }
         Ok(())
     };
-    // Statistics are no proof: they can be restored, or count empty pages that a standby lacks.
+    let check_references = |relation: &Relation, references: BlockReferences, evidence: &str| {
+        if let Some(block) = references.absent_block {
+            refuse!(
+                "the file {} of relation {} of {database} in {} lacks page {block}, by {evidence}",
+                relation.file.relation,
+                read_name(relation.row),
+                reader.directory.display()
+            );
+        }
+        check_length(relation, references.end, evidence)
+    };
+    // Statistics are no proof: they can be restored, and outlast the reset of an unlogged relation.
     let check_statistics = |relation: &Relation| {
+        if relation.row[PERSISTENCE_OFFSET] != b'p' || may_lack_only_empty_pages(reader, relation)?
+        {
+            return Ok(());
+        }
         let evidence = "pg_class.relpages: copy the file again, or run ANALYZE on the table if the \
                         file is as short on the server";
         check_length(relation, relation.get_page_count_in_statistics().into(), evidence)
     };
     let mut indexed_tables = BTreeSet::new();
-    for (index, table) in indexes {
+    for ValidIndex { index, table, may_be_partial } in indexes {
         if index.get_access_method() == BTREE {
-            let mut ends = BtreeEnds::default();
+            let create_references = |relation: &Relation| BlockReferences {
+                absent_blocks: reader.list_absent_blocks(relation.file),
+                ..BlockReferences::default()
+            };
+            let mut references = BtreeReferences {
+                index: create_references(index),
+                table: create_references(table),
+            };
             for block in 0..reader.count_pages(index.file) {
-                ends.add_page(&reader.read_page(index.file, block)?);
+                references.add_page(&reader.read_page(index.file, block)?);
             }
-            check_length(index, ends.index, "its own links: the copy is incomplete")?;
+            check_references(index, references.index, "its own links: the copy is incomplete")?;
             // VACUUM removes an index's entries before it truncates the table.
             if table.get_access_method() == HEAP {
-                check_length(table, ends.table, "its index: the copy is incomplete")?;
+                check_references(table, references.table, "its index: the copy is incomplete")?;
             }
-            indexed_tables.insert(table.file);
+            indexed_tables.extend((!may_be_partial).then_some(table.file));
         } else if INDEX_METHODS.contains(&index.get_access_method()) {
             check_statistics(index)?;
         }
@@ -65,14 +93,50 @@ pub fn check_short_files(
     Ok(())
 }
 
-/// One more than the highest blocks that the pages of a B-tree name.
-#[derive(Default)]
-struct BtreeEnds {
-    index: u64,
-    table: u64,
+/// Returns whether `relation` is a table whose `relpages` may count the unused pages of its last
+/// extension. No WAL record names those, so a backup or a standby can lack them.
+fn may_lack_only_empty_pages(reader: &CatalogReader, relation: &Relation) -> Result<bool> {
+    let (page_count, expected_count) =
+        (reader.count_pages(relation.file), relation.get_page_count_in_statistics());
+    let missing_count = expected_count.saturating_sub(page_count);
+    if relation.get_access_method() != HEAP
+        || !(1..MAX_EXTENSION_PAGE_COUNT).contains(&missing_count)
+    {
+        return Ok(false);
+    } else if expected_count > SAMPLE_PAGE_COUNT {
+        return Ok(true);
+    }
+    let mut row_count = 0;
+    for block in 0..page_count {
+        row_count += list_tuples(&reader.read_page(relation.file, block)?).count();
+    }
+    Ok(row_count as f32 >= relation.get_row_count_in_statistics())
 }
 
-impl BtreeEnds {
+/// The blocks of one file that the pages of a B-tree name.
+#[derive(Default)]
+struct BlockReferences {
+    /// From [`CatalogReader::list_absent_blocks`].
+    absent_blocks: BTreeSet<u32>,
+    /// One of `absent_blocks` that a page names.
+    absent_block: Option<u32>,
+    /// One more than the highest block.
+    end: u64,
+}
+
+impl BlockReferences {
+    fn add_block(&mut self, block: u32) {
+        self.end = self.end.max(u64::from(block) + 1);
+        self.absent_block = self.absent_block.or(self.absent_blocks.get(&block).copied());
+    }
+}
+
+struct BtreeReferences {
+    index: BlockReferences,
+    table: BlockReferences,
+}
+
+impl BtreeReferences {
     fn add_page(&mut self, page: &Page) {
         const LEAF: u16 = 0x01;
         const META: u16 = 0x08;
@@ -84,15 +148,15 @@ impl BtreeEnds {
             return;
         }
         let link = if flags & META != 0 { read_u32(page, ROOT_OFFSET) } else { right_sibling };
-        self.index = self.index.max(u64::from(link) + 1);
+        self.index.add_block(link);
         if flags & META != 0 {
             return;
         }
-        let end = if flags & LEAF != 0 { &mut self.table } else { &mut self.index };
+        let references = if flags & LEAF != 0 { &mut self.table } else { &mut self.index };
         // The first item of a page with a right sibling is its high key.
         let items = iterate_items(page).filter(|(number, _)| right_sibling == 0 || *number > 1);
         for block in items.filter_map(|(_, item)| find_last_block(item, flags & LEAF != 0)) {
-            *end = (*end).max(u64::from(block) + 1);
+            references.add_block(block);
         }
     }
 }

@@ -202,8 +202,8 @@ fn import_refuses_a_shortened_relation_file() -> Result<()> {
          create table duplicates (n int); create index on duplicates (n);
          insert into duplicates select 1 from indexed; reindex table duplicates;
          create table vacuumed as table indexed; vacuum vacuumed;
-         create table analyzed as table indexed; create index points on analyzed using gist (point(n, n));
-         analyze analyzed;
+         create table analyzed (n int); insert into analyzed table indexed;
+         create index points on analyzed using gist (point(n, n)); analyze analyzed;
          create table shrunk (like indexed including all); insert into shrunk table indexed;
          vacuum shrunk; delete from shrunk where n > 300; vacuum shrunk;
          select pg_relation_filepath(unnest('{{{}}}'::regclass[]))",
@@ -221,6 +221,56 @@ fn import_refuses_a_shortened_relation_file() -> Result<()> {
             fs::write(path, contents)?;
         }
     }
+    Ok(())
+}
+
+#[test]
+fn import_refuses_a_shortened_table_that_is_unlogged_or_has_a_partial_index() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let mut server =
+        TemporaryServer::start_new(&installation, &["fsync = off", "autovacuum = off"])?;
+    let paths = server.endpoint.run_sql(
+        "create unlogged table u as select generate_series(1, 9000) n; create index on u (n);
+         create table p as table u; create index on p (n) where n < 9; analyze p;
+         create table restored (n int primary key);
+         update pg_class set relpages = 900 where relname = 'restored';
+         select pg_relation_filepath(unnest('{u,p}'::regclass[]))",
+    )?;
+    server.stop()?;
+    Backup::open(&server.data_directory)?;
+    for (name, evidence) in paths.lines().zip(["its index", "pg_class.relpages"]) {
+        let path = server.data_directory.join(name);
+        let contents = fs::read(&path)?;
+        fs::write(&path, &contents[..8192])?;
+        assert_error_contains(Backup::open(&server.data_directory), evidence);
+        fs::write(path, contents)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn import_checks_the_lengths_of_tables_that_the_wal_of_a_backup_extends() -> Result<()> {
+    let Some(installation) = Installation::find_for_test() else { return Ok(()) };
+    let settings = ["fsync = off", "autovacuum = off", "wal_keep_size = 1GB"];
+    let mut server = TemporaryServer::start_new(&installation, &settings)?;
+    let path = server.endpoint.run_sql(
+        "create table loaded (n int); create table indexed (n int primary key);
+         insert into indexed select generate_series(1, 9000); select pg_relation_filepath('indexed')",
+    )?;
+    let backup = server.endpoint.take_base_backup(&["--no-manifest"])?;
+    // The result equals a backup that copied `base` before these statements. COPY leaves empty pages.
+    server.endpoint.run_sql(
+        "copy loaded from program 'seq 100000'; analyze loaded; insert into indexed values (0);
+         checkpoint",
+    )?;
+    server.stop_immediately()?;
+    for name in ["pg_wal", "pg_xact"] {
+        fs::remove_dir_all(backup.data_directory.join(name))?;
+        fs::rename(server.data_directory.join(name), backup.data_directory.join(name))?;
+    }
+    Backup::open(&backup.data_directory)?;
+    fs::File::options().write(true).open(backup.data_directory.join(path))?.set_len(8192)?;
+    assert_error_contains(Backup::open(&backup.data_directory), "lacks page 1, by its index");
     Ok(())
 }
 
