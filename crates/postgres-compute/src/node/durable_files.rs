@@ -3,7 +3,7 @@
 //! The library requests a save wherever PostgreSQL acknowledges a change of one. A background task
 //! saves all other changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -28,9 +28,9 @@ use super::{NodeContext, archive_watcher, state_log};
 use crate::control_file::ControlFile;
 use crate::error::{Result, WithPath, refuse};
 use crate::snapshot::{
-    Contents, DurableState, FileKind, FileSet, FileVersion, LogRecord, MetadataStore, PIECE_BYTES,
-    PrimaryId, ProtectedChunks, Snapshot, StateVersion, compute_digests, list_changed_paths,
-    list_chunks, list_node_files,
+    ChunkId, Contents, DurableState, FileKind, FileSet, FileVersion, LogRecord, MetadataStore,
+    PIECE_BYTES, PrimaryId, ProtectedChunks, Snapshot, StateVersion, compute_digests,
+    list_changed_paths, list_chunks, list_node_files,
 };
 
 /// How often configuration files are checked for edits.
@@ -45,7 +45,7 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct DurableFiles {
     user_files: UserFiles,
-    checker: ConfigurationChecker,
+    pub checker: ConfigurationChecker,
     /// The local user files from which the state resulted, including invalid edits. It is locked
     /// before `published`, and while those files are uploaded, which the save of a slot is spared.
     checked_digests: Mutex<BTreeMap<String, u64>>,
@@ -61,6 +61,22 @@ enum SaveOutcome {
     Saved,
     /// An edit was not saved, because PostgreSQL would not start with it.
     InvalidConfiguration,
+}
+
+/// What a save of every file needs from the archive. It is obtained without a lock, so that an outage
+/// delays no other save.
+struct FullSave {
+    large_files: FileSet,
+    /// The chunks of the saved files that the archive does not have completely.
+    unusable_chunks: BTreeSet<ChunkId>,
+}
+
+impl FullSave {
+    fn retain_usable_files(&self, files: &mut FileSet) {
+        files.retain(|_, contents| {
+            !contents.list_chunks().any(|id| self.unusable_chunks.contains(&id))
+        });
+    }
 }
 
 struct PublishedState {
@@ -288,13 +304,20 @@ pub async fn save_edits(context: Arc<NodeContext>) -> Result<()> {
 /// that they delay no statement.
 pub async fn save_all_files(context: &NodeContext, snapshot: &mut Snapshot) -> Result<()> {
     let NodeContext { store, data_directory, .. } = context;
-    let (_, mut previous_files) = get_published_files(context).await?;
-    store.retain_complete_files(&mut previous_files).await?;
+    let (_, DurableState { mut user_files, mut replication_files, .. }) =
+        get_published_state(context).await?;
+    let mut unusable_chunks = BTreeSet::new();
+    for files in [&mut user_files, &mut replication_files] {
+        let mut incomplete_files = files.clone();
+        store.retain_complete_files(files).await?;
+        incomplete_files.retain(|path, _| !files.contains_key(path));
+        unusable_chunks.extend(list_chunks(&incomplete_files));
+    }
     let mut files = list_node_files(data_directory, FileKind::User).await?;
     files.retain(|file| file.length > Some(PIECE_BYTES));
-    let large_files = store.upload_files(data_directory, &files, &previous_files).await?;
-    save_files(context, None, Some(&large_files)).await?;
-    let (version, user_files) = get_published_files(context).await?;
+    let large_files = store.upload_files(data_directory, &files, &user_files).await?;
+    save_files(context, None, Some(&FullSave { large_files, unusable_chunks })).await?;
+    let (version, DurableState { user_files, .. }) = get_published_state(context).await?;
     (snapshot.state_version, snapshot.user_files) = (Some(version), user_files);
     // An archive that has a snapshot without its state counts as damaged.
     state_log::upload_saved_state(context).await
@@ -324,19 +347,19 @@ pub async fn list_protected_chunks(context: &NodeContext) -> Result<ProtectedChu
     Ok(protected)
 }
 
-async fn get_published_files(context: &NodeContext) -> Result<(StateVersion, FileSet)> {
+async fn get_published_state(context: &NodeContext) -> Result<(StateVersion, DurableState)> {
     match &*context.durable_files.published.lock().await {
-        Some(published) => Ok((published.version, published.state.user_files.clone())),
+        Some(published) => Ok((published.version, published.state.clone())),
         None => refuse!("the node is not the primary"),
     }
 }
 
-/// `change` is what PostgreSQL waits for, if anything. With `large_files`, the state is written
+/// `change` is what PostgreSQL waits for, if anything. With `full_save`, the state is written
 /// even if it is unchanged, which repairs a damaged one and replaces its lost chunks.
 async fn save_files(
     context: &NodeContext,
     change: Option<FileChange>,
-    large_files: Option<&FileSet>,
+    full_save: Option<&FullSave>,
 ) -> Result<SaveOutcome> {
     let NodeContext { store, durable_files, .. } = context;
     let mut last_checked_digests = match change {
@@ -349,12 +372,12 @@ async fn save_files(
     let Some(DurableState { mut user_files, mut replication_files, .. }) = state else {
         return Ok(SaveOutcome::Saved);
     };
-    if large_files.is_some() {
-        store.retain_complete_files(&mut replication_files).await?;
+    if let Some(full_save) = full_save {
+        full_save.retain_usable_files(&mut replication_files);
     }
     let mut edits = None;
     if let Some(digests) = &last_checked_digests {
-        edits = apply_edits(context, change, large_files, digests, &mut user_files).await?;
+        edits = apply_edits(context, change, full_save, digests, &mut user_files).await?;
         if edits.is_none() {
             return Ok(SaveOutcome::InvalidConfiguration);
         }
@@ -367,7 +390,7 @@ async fn save_files(
     }
     // Until the end of recovery, a promotion is still recreating the slots.
     if context.flusher.get_saved_position().is_some() {
-        let reusable = large_files.map_or(&state.replication_files, |_| &replication_files);
+        let reusable = full_save.map_or(&state.replication_files, |_| &replication_files);
         state.replication_files = upload_replication_files(context, reusable).await?;
     }
     let [digests, published_digests] = [&state, &published.state]
@@ -377,7 +400,7 @@ async fn save_files(
         !changed_paths.is_empty() || published.attempted_sequence != published.version.sequence;
     if digests != published_digests
         || records_history
-        || large_files.is_some()
+        || full_save.is_some()
         || change == Some(FileChange::AlterSystem)
     {
         state.saved_position = context.flusher.get_saved_position().unwrap_or(state.saved_position);
@@ -414,15 +437,16 @@ struct AppliedEdits {
 async fn apply_edits(
     context: &NodeContext,
     change: Option<FileChange>,
-    large_files: Option<&FileSet>,
+    full_save: Option<&FullSave>,
     last_checked_digests: &BTreeMap<String, u64>,
     user_files: &mut FileSet,
 ) -> Result<Option<AppliedEdits>> {
     let (store, checker) = (&context.store, &context.durable_files.checker);
     let mut reusable = user_files.clone();
-    if large_files.is_some() {
-        store.retain_complete_files(&mut reusable).await?;
+    if let Some(full_save) = full_save {
+        full_save.retain_usable_files(&mut reusable);
     }
+    let large_files = full_save.map(|full_save| &full_save.large_files);
     let is_alter_system = change == Some(FileChange::AlterSystem);
     if is_alter_system {
         tls_fallback::create_file(context, checker, user_files).await?;
