@@ -7,13 +7,14 @@ pub const DRY_RUN_VARIABLE: &str = "SURGEPAGE_DRY_RUN";
 pub const FULL_CLUSTER_PATH: &str = "surgepage/cluster-full";
 
 /// The settings that a dry run prints, one `NAME=VALUE` on each line.
-pub const REPORTED_SETTINGS: [&std::ffi::CStr; 8] = [
+pub const REPORTED_SETTINGS: [&std::ffi::CStr; 9] = [
     c"max_connections",
     c"max_locks_per_transaction",
     c"max_prepared_transactions",
     c"max_replication_slots",
     c"max_wal_senders",
     c"max_worker_processes",
+    c"summarize_wal",
     c"track_commit_timestamp",
     c"wal_level",
 ];

@@ -87,6 +87,12 @@ impl ConfigurationChecker {
         }
     }
 
+    /// Fails if PostgreSQL would not start with the files that are in the data directory now.
+    pub async fn check_local_files(&self) -> Result<()> {
+        let (launcher, directory) = (self.launcher.clone(), self.data_directory.clone());
+        run_blocking(move || launcher.check_configuration(&directory)).await
+    }
+
     /// Returns `name=value` for each of the settings of the certificate, as `user_files` set them.
     pub async fn query_tls_settings(
         &self,

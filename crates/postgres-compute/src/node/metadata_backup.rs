@@ -176,7 +176,13 @@ impl MetadataBackup {
         snapshot.shutdown = None;
         let local = self.copy.read_snapshot().await.ok().flatten();
         let local_redo_start = local.map(|local| local.snapshot.redo_start);
-        self.redo_start.send_replace(local_redo_start.or(Some(snapshot.redo_start)));
+        // The snapshot of an earlier tenure would need all WAL since then, without any limit.
+        let wal = self.copy.wal.lock().await;
+        let usable_start = local_redo_start.filter(|start| {
+            *start >= snapshot.redo_start || wal.find_gap(*start..snapshot.redo_start).is_none()
+        });
+        drop(wal);
+        self.redo_start.send_replace(usable_start.or(Some(snapshot.redo_start)));
         if !matches!(self.is_copy_current(snapshot.redo_start).await, Ok(true)) {
             // Otherwise another primary's WAL in the copy would make the old state appear current.
             self.copy.set_writer_id(None).await?;

@@ -335,6 +335,10 @@ impl ComputeNode {
             run_blocking(move || dry_run_launcher.perform_dry_run()),
             start_download,
         )?;
+        // Summaries outlast the setting, and only the archive may have their WAL by now.
+        if settings.get_value::<String>("summarize_wal")? == "on" {
+            wal_history::restore_summary_segment(&context, snapshot.redo_start).await?;
+        }
         let _ = context.slot_limits.set(SlotLimits::new(&settings)?);
         tasks.spawn(catch_up::restore_free_space_maps(context.clone(), position));
         if options.role == Role::Primary {
@@ -430,6 +434,7 @@ impl ComputeNode {
             tracks_commit_timestamps: settings.get_value::<String>("track_commit_timestamp")?
                 == "on",
             capacity_settings,
+            has_raised_settings,
         };
         tasks.spawn(promoter.serve_requests(promotion_listener, nominations));
         tasks.spawn(durable_files::save_edits(context.clone()));

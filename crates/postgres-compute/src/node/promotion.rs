@@ -20,7 +20,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::directory::DATA_DIRECTORY_NAME;
 use super::progress::OutageRetry;
-use super::promotion_check::{SettingsCheck, check_commit_timestamps, prepare_promotion};
+use super::promotion_check::{
+    SettingsCheck, check_commit_timestamps, check_restart, prepare_promotion,
+};
 use super::{NodeContext, Role, durable_files, retry_takeover, wal_history};
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
@@ -56,6 +58,8 @@ pub struct Promoter {
     pub postmaster_id: Pid,
     /// A read node's values, in the control file's order.
     pub capacity_settings: [u32; 5],
+    /// Whether one of them is above its configured value.
+    pub has_raised_settings: bool,
     pub settings_check: SettingsCheck,
     /// A read node's `track_commit_timestamp`.
     pub tracks_commit_timestamps: bool,
@@ -165,7 +169,11 @@ impl Promoter {
         run_blocking(move || Ok(owner.transfer_ownership()?)).await?;
         let prepare = async {
             self.settings_check.restrict_fence(&self.context.client, &mut condition).await?;
-            prepare_promotion(&self.context, self.capacity_settings).await
+            let promotion = prepare_promotion(&self.context, self.capacity_settings).await?;
+            if condition.is_dry_run {
+                check_restart(&self.context, self.has_raised_settings).await?;
+            }
+            Ok::<_, ComputeError>(promotion)
         };
         let _promotion = match prepare.await {
             Ok(promotion) => promotion,

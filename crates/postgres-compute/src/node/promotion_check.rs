@@ -20,6 +20,7 @@ use super::postmaster::is_postmaster_ready;
 use crate::control_file::ControlFile;
 use crate::error::{ComputeError, Result, WithPath, refuse};
 use crate::log_reader::{exclude_final_switch, find_last_record_end};
+use crate::snapshot::{FileKind, list_node_files};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Writes stop for about as long as the last round of catching up took.
@@ -169,6 +170,20 @@ pub async fn check_commit_timestamps(data_directory: &Path) -> Result<()> {
          all commit timestamps: restart the node with it on, or use `surgepage postgres start`"
             .to_owned(),
     ))
+}
+
+/// Fails if the node would start anew after the primary's shutdown, to keep unlogged relations or
+/// because it `has_raised_settings`, and its own configuration files would prevent that start.
+pub async fn check_restart(context: &NodeContext, has_raised_settings: bool) -> Result<()> {
+    if has_raised_settings || has_unlogged_relation(context).await? {
+        context.durable_files.checker.check_local_files().await?;
+    }
+    Ok(())
+}
+
+pub async fn has_unlogged_relation(context: &NodeContext) -> Result<bool> {
+    let files = list_node_files(&context.data_directory, FileKind::Database).await?;
+    Ok(files.iter().any(|file| file.path.ends_with("_init")))
 }
 
 pub fn check_databases(data_directory: &Path) -> Result<()> {

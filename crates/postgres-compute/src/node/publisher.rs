@@ -14,6 +14,7 @@ use surgepage_postgres::Lsn;
 use uuid::Uuid;
 
 use super::archive_watcher::watch_archive;
+use super::promotion_check::has_unlogged_relation;
 use super::{NodeContext, durable_files, state_log};
 use crate::control_file::ControlFile;
 use crate::error::{Result, refuse};
@@ -24,6 +25,8 @@ use crate::snapshot::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a switchover without unlogged relations waits for any answer of the archive.
+const SWITCHOVER_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Copying the free space maps takes at most one part in this many of the time.
 const FREE_SPACE_PAUSE_FACTOR: u32 = 100;
 
@@ -85,6 +88,30 @@ pub async fn publish_shutdown_checkpoint(context: &Arc<NodeContext>) -> Result<(
     tokio::select! {
         result = retry_shutdown_snapshot(context) => result,
         result = watch_archive(context.clone()) => result,
+        () = wait_for_blocked_switchover(context) => {
+            tracing::warn!("the archive does not answer, so the switchover continues without a snapshot");
+            Ok(())
+        }
+    }
+}
+
+/// Returns once an archive outage delays a switchover that has no unlogged relation to keep.
+async fn wait_for_blocked_switchover(context: &NodeContext) {
+    let probe_archive =
+        async || -> Result<()> { Ok(context.store.get_archive().await?.check_identity().await?) };
+    let wait_for_archive = async || {
+        while probe_archive().await.is_err() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if context.member.is_shutdown_requested()
+            && tokio::time::timeout(SWITCHOVER_ARCHIVE_TIMEOUT, wait_for_archive()).await.is_err()
+            && matches!(has_unlogged_relation(context).await, Ok(false))
+        {
+            return;
+        }
     }
 }
 

@@ -25,16 +25,8 @@ const PIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PIN_REWRITE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Writes the WAL from the start of the segment of `redo_start` up to that position.
-///
-/// It also restores the segment in which the WAL summaries end, because the summarizer would
-/// otherwise skip to the oldest segment that exists.
 pub async fn restore_segment_prefix(context: &NodeContext, redo_start: Position) -> Result<()> {
     let start = context.identity.get_segment_start(redo_start);
-    let summary_segment =
-        find_summary_end(context).map(|end| context.identity.get_segment_start(end));
-    if let Some(segment) = summary_segment.filter(|segment| *segment < start) {
-        restore_segment(context, &mut create_reader(context, segment), segment).await?;
-    }
     match create_reader(context, start).read_range(redo_start).await? {
         Some(wal) => WalDirectory::open_for_writing(&context.data_directory, context.identity)
             .write_at(start, &wal),
@@ -47,6 +39,18 @@ pub async fn restore_segment_prefix(context: &NodeContext, redo_start: Position)
                 .write_at(start, &wal)
         }
     }
+}
+
+/// Restores the segment in which the WAL summaries end, if it precedes that of `redo_start`. The
+/// summarizer would otherwise skip to the oldest segment that exists.
+pub async fn restore_summary_segment(context: &NodeContext, redo_start: Position) -> Result<()> {
+    let segment = find_summary_end(context).map(|end| context.identity.get_segment_start(end));
+    if let Some(segment) = segment
+        && segment < context.identity.get_segment_start(redo_start)
+    {
+        restore_segment(context, &mut create_reader(context, segment), segment).await?;
+    }
+    Ok(())
 }
 
 /// Reads a segment whose `start` the cluster lacks, up to `end`. Returns the first position that it

@@ -216,6 +216,19 @@ fn switchover_keeps_unlogged_tables_and_asynchronous_commits() -> Result<()> {
 }
 
 #[test]
+fn switchover_keeps_the_primary_if_the_successor_could_not_restart() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    let primary = database.start_node(&[])?;
+    let successor = start_node(&database, "a", &["--failover-after=1h"])?;
+    let mut session = Session::connect(&primary.endpoint)?;
+    session.run_sql("create unlogged table u as select 7")?;
+    let path = successor.get_data_directory().join("pg_hba.conf");
+    writeln!(fs::File::options().append(true).open(path)?, "local all all typo")?;
+    assert_error_contains(switch_over(&database, "a"), "has fenced nobody");
+    session.check_rows("insert into u values (8); select count(*) from u", "2")
+}
+
+#[test]
 fn switchover_fences_a_primary_whose_shutdown_stalls() -> Result<()> {
     let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
     let (first, second) = (start_node(&database, "a", &[])?, start_node(&database, "b", &[])?);

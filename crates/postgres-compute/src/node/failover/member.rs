@@ -236,12 +236,16 @@ impl Member {
         }
     }
 
+    pub(in crate::node) fn is_shutdown_requested(&self) -> bool {
+        self.find_reply().is_some_and(|reply| {
+            reply.requests_shutdown && Some(reply.fence.writer) == self.get_run().writer
+        })
+    }
+
     /// Returns once a switchover asks the run to shut down.
     pub async fn wait_for_shutdown_request(&self) {
         let mut replies = self.reply.subscribe();
-        while !self.find_reply().is_some_and(|reply| {
-            reply.requests_shutdown && Some(reply.fence.writer) == self.get_run().writer
-        }) {
+        while !self.is_shutdown_requested() {
             replies.changed().await.expect("the member has the sender");
         }
         tracing::info!("the primary shuts down for a switchover");

@@ -24,7 +24,7 @@ use super::{
 use crate::epochs::force_recovery;
 use crate::harness::{TIMEOUT, TestDatabase, assert_error_contains, wait_until};
 
-fn shorten_upload_interval(config: &mut ClusterConfig) {
+pub fn shorten_upload_interval(config: &mut ClusterConfig) {
     config.archive.as_mut().unwrap().upload_interval = Duration::from_millis(200);
 }
 
@@ -34,7 +34,7 @@ fn limit_log_size(config: &mut ClusterConfig) {
     config.max_log_size = Some(bytesize::ByteSize::mib(256));
 }
 
-fn restart_nodes(database: &TestDatabase, are_replicas: bool) -> Result<()> {
+pub fn restart_nodes(database: &TestDatabase, are_replicas: bool) -> Result<()> {
     let cluster = &database.cluster;
     for node in cluster.list_nodes() {
         if matches!(node, NodeId::LogReplica(_)) == are_replicas {
@@ -67,7 +67,7 @@ fn move_archive(database: &TestDatabase) -> Result<()> {
     Ok(database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?)
 }
 
-fn write_until_trimmed(
+pub fn write_until_trimmed(
     database: &TestDatabase,
     primary: &NodeProcess,
     position: Position,

@@ -12,6 +12,7 @@ use surgepage_local_postgres::NodeProcess;
 use surgepage_protocol::ReplicaId;
 use tempfile::TempDir;
 
+use super::new_archive::{restart_nodes, shorten_upload_interval, write_until_trimmed};
 use super::{
     check_restored_primary, promote_node, publish_snapshot, save_record_after, shut_down_node,
     write_random_file,
@@ -42,11 +43,15 @@ impl SilentArchive {
         Ok(Self { directory, _listener: listener })
     }
 
-    fn start_node(&self, database: &TestDatabase, options: &[&str]) -> Result<NodeProcess> {
+    fn create_start_command(&self, options: &[&str]) -> Command {
         let mut command = Command::new(BINARY);
         command.args(["postgres", "start", "--cluster"]);
         command.arg(self.directory.path().join("cluster.toml")).args(options);
-        Ok(NodeProcess::start(command, &database.installation)?)
+        command
+    }
+
+    fn start_node(&self, database: &TestDatabase, options: &[&str]) -> Result<NodeProcess> {
+        Ok(NodeProcess::start(self.create_start_command(options), &database.installation)?)
     }
 }
 
@@ -208,4 +213,71 @@ fn replaced_primary_answers_no_query_although_the_archive_knows_no_successor() -
     session.run_sql("set statement_timeout = '2s'")?;
     assert_error_contains(session.run_sql("table t"), "statement timeout");
     Ok(())
+}
+
+#[test]
+fn switchover_without_unlogged_tables_needs_no_archive() -> Result<()> {
+    let Some(database) = TestDatabase::create(|_| {})? else { return Ok(()) };
+    publish_snapshot(&database.start_node(&[])?)?;
+    let archive = SilentArchive::new(&database)?;
+    let mut first = archive.start_node(&database, &[])?;
+    let second =
+        archive.start_node(&database, &["--role=auto", "--name=b", "--failover-after=1h"])?;
+    first.endpoint.run_sql("create table t as select 7")?;
+    crate::failover::switch_over(&database, "b")?;
+    assert_eq!(second.endpoint.run_sql("insert into t values (8); table t")?, "7\n8");
+    assert!(first.wait_for_exit()?.success());
+    Ok(())
+}
+
+#[test]
+fn start_needs_no_wal_of_an_earlier_tenure_or_of_old_summaries() -> Result<()> {
+    let Some(database) = TestDatabase::create(shorten_upload_interval)? else { return Ok(()) };
+    let mut first = database.start_node(&["-csummarize_wal=on"])?;
+    first.endpoint.run_sql("create table t as select 7")?;
+    wait_until("a summary exists", || {
+        publish_snapshot(&first)?;
+        Ok(first.endpoint.run_sql("select count(*) from pg_available_wal_summaries()")? != "0")
+    })?;
+    publish_snapshot(&first)?;
+    let second = database.start_node(&[])?;
+    let position = save_record_after(&second, "select pg_switch_wal()")?;
+    // The replicas keep the WAL of two snapshots.
+    for _ in 0..3 {
+        save_record_after(&second, "select pg_switch_wal()")?;
+        publish_snapshot(&second)?;
+    }
+    write_until_trimmed(&database, &second, position)?;
+    // A replica also keeps recent WAL in memory.
+    restart_nodes(&database, true)?;
+    database.runtime.block_on(database.cluster.wait_until_ready(TIMEOUT))?;
+    assert_ne!(second.endpoint.run_sql("select count(*) from pg_available_wal_summaries()")?, "0");
+    let archive = SilentArchive::new(&database)?;
+    first.restart(archive.create_start_command(&["--timeout=2m"]))?;
+    assert_eq!(first.endpoint.run_sql("insert into t values (8); table t")?, "7\n8");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a save waits for the archive")]
+fn history_of_edits_delays_no_save() {
+    let Some(database) = TestDatabase::create(|_| {}).unwrap() else {
+        panic!("known issue: a save waits for the archive, which needs PostgreSQL to show")
+    };
+    publish_snapshot(&database.start_node(&[]).unwrap()).unwrap();
+    let archive = SilentArchive::new(&database).unwrap();
+    let primary = archive.start_node(&database, &[]).unwrap();
+    // Each version is 120 KB, and all together exceed the limit of the log's record.
+    for _ in 0..12 {
+        for name in ["first.crl", "second.crl"] {
+            write_random_file(&primary, name, 60_000).unwrap();
+        }
+        let mut session = Session::connect(&primary.endpoint).unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            sender.send(session.run_sql("alter system set jit = off")).is_ok()
+        });
+        let result = receiver.recv_timeout(std::time::Duration::from_secs(15));
+        result.expect("known issue: a save waits for the archive").unwrap();
+    }
 }
