@@ -11,3 +11,5 @@
 **Test.** `failover::switchover_keeps_the_primary_if_the_successor_could_not_restart`.
 
 **Cost.** A listing of the data directory and a few short runs of `postgres`, before writes stop.
+
+**Failed attempt.** A check in the data directory itself always fails, because `postgres -C shared_memory_size` takes its lock file. It now runs on links to the files.

@@ -40,8 +40,11 @@ pub fn check_short_files(
     };
     let check_references = |relation: &Relation, references: BlockReferences, evidence: &str| {
         if let Some(block) = references.absent_block {
+            let page_count = reader.count_pages(relation.file) as usize;
+            let present_count = page_count - references.absent_blocks.len();
             refuse!(
-                "the file {} of relation {} of {database} in {} lacks page {block}, by {evidence}",
+                "the file {} of relation {} of {database} in {} has {present_count} pages instead of \
+                 {page_count}, and lacks page {block}, by {evidence}",
                 relation.file.relation,
                 read_name(relation.row),
                 reader.directory.display()

@@ -12,7 +12,9 @@ use super::directory::CHECK_DIRECTORY_PREFIX;
 use super::postmaster::{CONFIG_FILE_NAME, Launcher, is_objection};
 use crate::control_file::CONTROL_FILE_PATH;
 use crate::error::{ComputeError, Result, WithPath};
-use crate::snapshot::{Contents, FileSet, MetadataStore, list_changed_paths, run_blocking};
+use crate::snapshot::{
+    Contents, FileKind, FileSet, MetadataStore, list_changed_paths, list_node_files, run_blocking,
+};
 
 pub struct ConfigurationChecker {
     launcher: Launcher,
@@ -88,9 +90,14 @@ impl ConfigurationChecker {
     }
 
     /// Fails if PostgreSQL would not start with the files that are in the data directory now.
-    pub async fn check_local_files(&self) -> Result<()> {
-        let (launcher, directory) = (self.launcher.clone(), self.data_directory.clone());
-        run_blocking(move || launcher.check_configuration(&directory)).await
+    pub async fn check_local_files(&self, store: &MetadataStore) -> Result<()> {
+        // The running server has locked the data directory itself.
+        let files = list_node_files(&self.data_directory, FileKind::User).await?.into_iter();
+        let links = files.filter(|file| !file.path.contains('/')).map(|file| {
+            let target = self.data_directory.join(decode_path(&file.path)).into();
+            (file.path, Contents::Link { target })
+        });
+        self.run_in_copy(store, &links.collect(), Launcher::check_configuration).await?
     }
 
     /// Returns `name=value` for each of the settings of the certificate, as `user_files` set them.

@@ -176,7 +176,7 @@ pub async fn check_commit_timestamps(data_directory: &Path) -> Result<()> {
 /// because it `has_raised_settings`, and its own configuration files would prevent that start.
 pub async fn check_restart(context: &NodeContext, has_raised_settings: bool) -> Result<()> {
     if has_raised_settings || has_unlogged_relation(context).await? {
-        context.durable_files.checker.check_local_files().await?;
+        context.durable_files.checker.check_local_files(&context.store).await?;
     }
     Ok(())
 }

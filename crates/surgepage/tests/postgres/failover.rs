@@ -224,7 +224,7 @@ fn switchover_keeps_the_primary_if_the_successor_could_not_restart() -> Result<(
     session.run_sql("create unlogged table u as select 7")?;
     let path = successor.get_data_directory().join("pg_hba.conf");
     writeln!(fs::File::options().append(true).open(path)?, "local all all typo")?;
-    assert_error_contains(switch_over(&database, "a"), "has fenced nobody");
+    assert_error_contains(switch_over(&database, "a"), "authentication method \"typo");
     session.check_rows("insert into u values (8); select count(*) from u", "2")
 }
 
