@@ -263,6 +263,11 @@ impl LocalLog {
         }
     }
 
+    /// Returns whether a write is in flight.
+    pub(crate) fn has_pending_writes(&self) -> bool {
+        !self.pending_writes.is_empty()
+    }
+
     /// Returns the state after `last_index`, if the current segment's snapshot and the entries in memory
     /// give it, and no write is in flight.
     pub(crate) fn compute_earlier_state(&self, last_index: u64) -> Option<LogState> {

@@ -100,6 +100,10 @@ impl Consensus {
 
     pub(super) fn handle_replicate(&mut self, leader: ReplicaId, mut replicate: Replicate) {
         if replicate.previous.position > self.log.get_end().position {
+            // A rejection would name a commit that the leader takes for evidence of a loss.
+            if self.log.has_pending_writes() && self.has_stopped_log() {
+                return;
+            }
             self.leave_stopped_log();
         }
         let mut follower = match std::mem::replace(&mut self.role, Role::Leaderless) {

@@ -338,6 +338,12 @@ impl Consensus {
             let (sender, incarnation) = (self.id, self.incarnation);
             let proofs = match body {
                 Body::Replicate(_) => MessageProofs::default(),
+                // Its proofs may be those of older disks, which the current ones have replaced.
+                Body::RequestVote { .. } | Body::VoteReply { .. } | Body::Reject { .. }
+                    if self.has_stopped_log() =>
+                {
+                    MessageProofs { sender: proof, receiver: DiskProof::default() }
+                }
                 _ => MessageProofs { sender: proof, receiver: self.log.get_latest_proof(receiver) },
             };
             self.outbox

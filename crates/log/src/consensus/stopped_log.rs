@@ -25,6 +25,11 @@ impl Consensus {
         last_origin.term >= state.get_annotations().unproven_term
     }
 
+    /// Returns whether the log has evidence of a loss, committed or not.
+    pub(super) fn has_stopped_log(&self) -> bool {
+        self.log.compute_end_state().get_annotations().loss_evidence.is_some()
+    }
+
     /// Removes the terms that hold the evidence of a loss and no record. Call it if a majority has shown
     /// a longer log, which no replica of a stopped log has.
     pub(super) fn leave_stopped_log(&mut self) {

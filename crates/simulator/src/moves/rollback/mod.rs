@@ -335,3 +335,34 @@ fn current_disks_continue_beside_a_replica_that_has_followed_the_older_ones() {
         run.check_batches();
     });
 }
+
+#[test]
+fn late_replica_of_the_stopped_log_does_not_stop_the_current_disks() {
+    // These seeds have five replicas.
+    (0..16).into_par_iter().map(|index| 3 * index + 2).for_each(|seed| {
+        let mut run = Run::new(seed);
+        let members = run.site.members.clone();
+        run.run_for(SETTLING_DURATION);
+        run.copy_disks();
+        run.check_batches();
+        let mut current = run.read_directories();
+        let older = run.copies.0.clone().into_iter().enumerate().collect();
+        run.put_back_directories(older, true);
+        // Each reboot proves the older disks in a later term.
+        for _ in 0..8 {
+            run.run_for(SETTLING_DURATION);
+            assert!(run.has_recorded_loss(), "seed {seed}: {:#?}", run.describe_state());
+            members.iter().for_each(|index| run.restart_replica(*index, true));
+        }
+        run.run_for(SETTLING_DURATION);
+        current.pop();
+        let late_index = current.len();
+        run.site.stop_process(late_index);
+        run.put_back_directories(current.into_iter().enumerate().collect(), true);
+        run.workers.iter_mut().for_each(Worker::restart_process);
+        run.check_batches();
+        run.restart_replica(late_index, false);
+        run.run_for(SETTLING_DURATION);
+        run.check_batches();
+    });
+}
