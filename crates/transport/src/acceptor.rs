@@ -143,8 +143,12 @@ pub struct IncomingConnection {
 impl IncomingConnection {
     /// Returns whether the peer is a node, by its certificate or else by its preamble.
     pub fn is_from_node(&self) -> bool {
-        let claims_to_be_node = self.peer_kind != PeerKind::Clients;
-        self.slot.rights.map_or(claims_to_be_node, |rights| rights.role == Role::Node)
+        self.slot.rights.map_or(self.claims_to_be_node(), |rights| rights.role == Role::Node)
+    }
+
+    /// Returns whether the peer's preamble states that it is a node.
+    pub fn claims_to_be_node(&self) -> bool {
+        self.peer_kind != PeerKind::Clients
     }
 
     /// Returns whether the peer is a node that states that it is a log replica. It grants no right.

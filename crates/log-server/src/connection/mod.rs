@@ -73,7 +73,7 @@ async fn serve_connection(
     let required_version = cluster_version.max(ProtocolVersion::PREVIOUS);
     let node_version_check = incoming.version.check_node("the connecting node", required_version);
     // Clients may be older. A node of 0.1.x passes for one until its first message as a node.
-    if incoming.is_from_node()
+    if incoming.claims_to_be_node()
         && let Err(error) = node_version_check
     {
         return incoming.refuse_handshake(error);
