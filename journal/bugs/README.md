@@ -36,6 +36,14 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A branch failed every read after its parent's retention pass](archive/bug-branch-reads-fail-after-parent-retention.md)
 - [A re-created branch served the deleted branch's writes](archive/bug-branch-recreate-serves-deleted-writes.md)
 - [An interrupted restore could not be resumed although it was pinned](archive/bug-branch-resume-refuses-pinned-position.md)
+- [Branch commands failed once the parent had a new archive](archive/bug-branches-commands-fail-after-new-parent-archive.md)
+- [A deletion destroyed a cluster that had just been detached](archive/bug-branches-delete-destroys-concurrent-detach.md)
+- [A deletion kept a damaged segment](archive/bug-branches-delete-keeps-damaged-object.md)
+- [A deleted branch recorded upload delays in the next archive](archive/bug-branches-deleted-branch-writes-delays.md)
+- [A lost owner was not replaced by its copy](archive/bug-branches-lost-owner-ignores-its-copy.md)
+- [Retention restored the pins that 0.3.0 had released](archive/bug-branches-pin-released-by-030-returns.md)
+- [A refused branch kept a restore from its target](archive/bug-branches-refused-branch-blocks-restore.md)
+- [A repeated restore called an expired position ready](archive/bug-branches-repeated-restore-reports-expired-position-ready.md)
 - [An obsolete load from the archive retained history until writers stopped](archive/bug-core-archive-load-stops-writers.md)
 - [A false listing of `pins/` deleted WAL that recovery needed](archive/bug-core-pin-miss-loses-database.md)
 - [A pass that missed a pin deleted a slot's WAL](archive/bug-core-pin-skipped-once.md)
@@ -67,6 +75,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A brief unmount made page servers ignore the index](archive/bug-leads-unmount-disables-index.md)
 - [A rebuild decoded every truncation once for each shard](archive/bug-limits-rebuild-replays-truncations-per-shard.md)
 - [A writer restarted a large batch on a link that loses packets](archive/bug-lossy-link-restarts-uploads.md)
+- [A shard that had lost its first pack was rebuilt as empty](archive/bug-lost-initial-pack-reads-as-empty.md)
 - [A snapshot whose manifest was lost was not taken again](archive/bug-lost-manifest-is-not-rewritten.md)
 - [Replicas that had moved in an outage lost an archive that returned at another URL](archive/bug-new-archive-url-after-moves-stops-log.md)
 - [A new archive was not restorable while one page server was down](archive/bug-new-archive-waits-for-dead-server.md)
@@ -107,6 +116,8 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 ## client
 
 - [Invalid UTF-16 was saved as U+FFFD](client/bug-append-replaces-lone-surrogate.md)
+- [The Python client could not be imported after the main thread had returned](client/bug-bindings-import-fails-after-main-thread.md)
+- [A cancelled transaction's conflict hid a later error from the close](client/bug-cancelled-conflict-hides-close-error.md)
 - [Python's `close` blocked for ever behind a waiting `submit`](client/bug-clients-close-blocks-behind-submit.md)
 - [A repeated `close` succeeded after the first had discarded batches](client/bug-clients-close-retry-reports-success.md)
 - [A pinned client subscribed to a new epoch](client/bug-clients-pinned-subscription-follows-new-epoch.md)
@@ -252,6 +263,11 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A client that alone could not reach the leader lost or could not open its exclusive writer](log/bug-record-exclusive-open-not-forwarded.md)
 - [A refused replacement cuts off a healthy replica](log/bug-record-refused-replace-takes-effect.md)
 - [Two majorities after a replacement](log/bug-record-replace-replica-split-brain.md)
+- [Current disks stayed stale if only the archive had shown the loss](log/bug-recovery-current-disks-stale-after-archive-evidence.md)
+- [A leader whose archive showed a loss handed over](log/bug-recovery-handover-serves-lost-log.md)
+- [A late replica of the stopped log stopped the current disks](log/bug-recovery-late-stopped-replica-stales-all.md)
+- [Older disks ignored a writer of a later epoch](log/bug-recovery-later-epoch-writer-ignored.md)
+- [The advice for a lost shard map lost appends](log/bug-recovery-lost-map-advice-loses-appends.md)
 - [Refused appends filled the leader's link](log/bug-refused-appends-fill-the-leaders-link.md)
 - [A renewal moved a lease behind reclaimed history](log/bug-renewal-moves-lease-behind-history.md)
 - [A replaced log replica uploaded a segment of lost records after a forced recovery](log/bug-replaced-replica-uploads-lost-records.md)
@@ -357,6 +373,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A running read node could not be promoted after `archive create`](postgres/bug-backup-postgres-promote-fails-after-create.md)
 - [`archive range` failed on a new archive](postgres/bug-backup-postgres-range-fails-after-create.md)
 - [A long restore of a running cluster failed](postgres/bug-backup-postgres-restore-loses-chunks.md)
+- [A re-created branch got the deleted branch's settings](postgres/bug-branches-recreated-branch-inherits-deleted-settings.md)
 - [A cancel during the save of a slot consumed its rows](postgres/bug-cancelled-get-changes-consumes-rows.md)
 - [A commit logged a page of a relation that it had not locked](postgres/bug-commit-logs-page-without-lock.md)
 - [A closed session consumed a slot's changes](postgres/bug-connect-closed-session-consumes-slot.md)
@@ -392,9 +409,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Pages imported into a started cluster read as unwritten](postgres/bug-ops-import-into-started-cluster.md)
 - [An imported partial page made every base backup fail](postgres/bug-partial-page-fails-base-backups.md)
 - [DROP SUBSCRIPTION on a restore dropped the slot of its source's table copy](postgres/bug-pgauto-branch-drops-sync-slot.md)
+- [A returning primary filled its disk](postgres/bug-pgauto-failback-fills-disk.md)
+- [A returning primary waited for the archive](postgres/bug-pgauto-failback-waits-for-archive.md)
 - [No read node took over after a switch record at a segment's end](postgres/bug-pgauto-final-switch-record-blocks-promotion.md)
 - [A replaced primary answered after its successor had committed](postgres/bug-pgauto-lease-wait-before-first-record.md)
 - [`--failover-after 500ms` replaced a healthy, idle primary without a role](postgres/bug-pgauto-manual-primary-replaced-when-idle.md)
+- [Old WAL summaries blocked a start](postgres/bug-pgauto-old-summary-blocks-start.md)
 - [A new primary lost a prepared transaction, and a later one revived it](postgres/bug-pgauto-prepared-transaction-lost.md)
 - [`--set unix_socket_directories` made a healthy node count as hung](postgres/bug-pgauto-socket-directory-counts-as-hang.md)
 - [One client that stopped reading prevented the failover](postgres/bug-pgauto-stalled-client-blocks-failover.md)
@@ -504,6 +524,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A resumed `restore --dir` left a cluster without certificates](postgres/bug-resumed-restore-lacks-certificates.md)
 - [A resumed restore gave the log replicas a snapshot without its chunks](postgres/bug-resumed-restore-mirrors-wrong-snapshot.md)
 - [One file of root stopped snapshots, and a clean shutdown lost unlogged tables](postgres/bug-root-file-stops-snapshots.md)
+- [An outage during a snapshot blocked ALTER SYSTEM](postgres/bug-second-archive-outage-blocks-alter-system.md)
 - [An automatic node exited with status 0 when `postmaster.pid` was removed](postgres/bug-second-auto-node-exits-on-removed-pid-file.md)
 - [An imported backup lost a transaction that was prepared during the backup](postgres/bug-second-import-loses-prepared-transaction.md)
 - [A file whose name is not UTF-8 was not saved](postgres/bug-second-non-utf8-file-not-saved.md)
@@ -512,6 +533,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`/replica` returned 200 for a node that reached no page server](postgres/bug-second-replica-check-ignores-page-servers.md)
 - [A forced recovery from a replica with unsaved WAL stopped every later primary](postgres/bug-snapshot-of-overwritten-wal.md)
 - [After an upgrade, a node started from a snapshot of WAL that 0.2.0 had lost](postgres/bug-snapshot-of-wal-lost-before-upgrade.md)
+- [A base backup copied a cut file](postgres/bug-sql-backup-copies-cut-file.md)
+- [An import accepted three kinds of cut files](postgres/bug-sql-import-accepts-cut-file.md)
+- [An import refused a complete backup](postgres/bug-sql-import-refuses-good-backup.md)
+- [A removed last segment gave too few rows](postgres/bug-sql-removed-segment-loses-rows.md)
+- [A switchover stopped the primary for a node that could not restart](postgres/bug-sql-switchover-stops-primary-for-failing-node.md)
+- [A switchover waited for a silent archive](postgres/bug-sql-switchover-waits-for-archive.md)
 - [A stalled promotion fences a newer primary and exits](postgres/bug-stalled-promotion-leaves-no-primary.md)
 - [A start ended when one call of its fence took 10 s](postgres/bug-start-ends-at-slow-fence.md)
 - [A start ignored an overlapping change of `shared_preload_libraries`](postgres/bug-start-ignores-new-preload-libraries.md)
@@ -616,6 +643,9 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A repair that waited for disk space stopped replay for good](store/bug-repair-stops-replay.md)
 - [A replaced page server published a snapshot of lost records](store/bug-replaced-server-publishes-lost-records.md)
 - [A foreign store of 0.1.0 was confirmed without a page read](store/bug-replaced-store-confirmed-unread.md)
+- [One lost page filled a page server's disk](store/bug-replay-lost-page-fills-disk.md)
+- [The position of a lost page's overwrite was unreadable](store/bug-replay-overwritten-page-stays-corrupt.md)
+- [A slow copy turned a brief mismatch into a lost page](store/bug-replay-slow-copy-keeps-brief-mismatch.md)
 - [A restart took a page server past `memory_limit`](store/bug-restart-exceeds-memory-limit.md)
 - [A copy of an earlier release's directories read its original's pages after a restart](store/bug-restarted-copy-reads-originals-pages.md)
 - [A saturated device stopped the reads of cached pages](store/bug-saturated-device-blocks-worker.md)
@@ -648,6 +678,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Truncations did not free memory, so writes stayed stopped](store/bug-truncation-keeps-memory.md)
 - [A copy's replica without a stored location gave out its original's shard map](store/bug-unconfirmed-shard-map.md)
 - [An unconfirmed store of 0.1.0 counted as a complete copy](store/bug-unconfirmed-store-counts-as-copy.md)
+- [A lagging page server never reached the truncation that would free its disk](store/bug-unindexed-log-exceeds-disk-reserve.md)
 - [A wiped server replayed the log although its peer had imported pages](store/bug-unrecorded-import-ignores-live-peer.md)
 - [A wiped server took its peer's silence for proof that there was no import](store/bug-unrecorded-import-silent-peer.md)
 - [A server of 0.1.0 that was killed after a load from the archive reports `store_diverged` after its upgrade](store/bug-upgrade-refuses-store-with-old-lineage.md)

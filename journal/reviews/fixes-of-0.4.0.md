@@ -38,6 +38,7 @@ Only their authors have judged these:
 | Test | Change |
 |---|---|
 | `upgrade::` tests of refusals, native data and lost snapshots; the log's `cluster_version` test | The previous release is 0.3.0. A replica's replacement no longer waits for an upgraded majority. |
+| `import_refuses_a_shortened_relation_file`, new in this release | Its cut had removed only an empty page, so it expected a false refusal. The set-up changed, and the assertions did not. |
 | `node_skips_a_snapshot_of_replaced_wal_before_the_owner_has_changed` | It checks the listings, but no longer loads the snapshot, which would now ask a leader. |
 | `loaded_cluster_upgrades_one_node_at_a_time` | It failed in three runs at a load average of 150 to 300, with reads that starved workers refused. It now runs alone, and 0.3.0 is built with optimization. Its load and assertions are unchanged, and the refusals are a known issue. |
 | `started_cluster_refuses_an_archive_that_was_imported_afterwards` | It failed once, when it killed the cluster before a follower had served. It now waits for that, and the remaining window is a known issue. |

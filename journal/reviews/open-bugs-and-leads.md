@@ -155,3 +155,15 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - A primary's restart after replay has stalled for 30 s, and a real read-only remount.
 - `with_state_directory`, `max_connections_per_host`, 4,096 handshakes, and the fairness of leases.
 - The liveness of 102 servers with relays, which was inconclusive on three CPUs.
+
+## Left by the last fixes of 0.4.0
+
+- Reproduced: one second of wrong bytes in `runs` at a start renames the last copy's intact store (page-server/src/store_files.rs). 0.3.0 does the same. No fix was tried.
+- A late replica of a stopped log that has begun a segment since the older disks ran cannot leave that log, and may make the intact one record a false `saved_records_lost`.
+- A slow disk, link or CPU can make a leader hand over although the archive contradicts its log (log/src/handover/mod.rs).
+- One object that `branch delete` and `branch detach` both create with a conditional write would close their remaining race.
+- A start with `summarize_wal` on waits for the archive if the summaries end before the replicas' WAL. A base backup omits a relation file that was removed before its listing.
+- A passing read error during the search for an overwrite skips that run (store/src/replay/task.rs). Two brief mismatches 30 s apart may count as one (worker/src/transfer/mismatch_timer.rs).
+- With a primary or log replicas of 0.3.0, `switchover` still loses unlogged tables without a warning (7 of 7 runs), and an automatic node of 0.3.0 still becomes the primary of an imported backup.
+- `VACUUM`'s update of `pg_database` may count as a drop, and move `--at` earlier (postgres-compute, dropped_databases.rs).
+- `primary_writes_nothing_into_an_archive_that_its_log_refuses` observes for a fixed 8 s. The fix of the blocked `ALTER SYSTEM` has no test.
