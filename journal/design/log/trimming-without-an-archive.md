@@ -18,3 +18,6 @@ The entry is the trim position that release 0.3.0 already replicates, so no form
 
 - **Treating any trim limit as a trim.** The limit follows the first checkpoint, so `copies` could never fall.
 - **Withdrawing the limit.** That needs an answer from every replica, including one that is down.
+- **Proposing the first entry at any position once the log has a second segment.** While one copy was down near the log's start, that entry freed nothing but could never be withdrawn.
+  The wiped copy then skipped ahead to copy from its peer instead of replaying the whole log, and in 3 of 10 runs of an earlier reproduction its pages were unreadable for over 30 s after the peer's loss.
+  `checkpoint_in_the_first_segment_allows_no_trimming` is the test.

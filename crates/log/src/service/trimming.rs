@@ -38,9 +38,14 @@ impl LeaderService {
         let position = consensus.trim_position.min(self.proposer.get_log_end());
         let replicated = self.proposer.state.get_annotations().trim_position;
         // The headers of small batches can fill segments before their records would fill one.
+        // Otherwise a position in the first segment frees nothing, and its entry would keep a wiped
+        // store from replaying the whole log.
+        let may_free_segment = consensus.log.has_earlier_segments()
+            && (!self.is_in_first_segment(position)
+                || self.is_in_first_segment(self.proposer.get_log_end()));
         let is_first_due = replicated <= self.config.start_position
             && position > self.config.start_position
-            && (consensus.log.has_earlier_segments() || !consensus.has_quorum_with_space());
+            && (may_free_segment || !consensus.has_quorum_with_space());
         let is_step_due = !self.is_in_first_segment(position)
             && position.bytes_since(replicated) > self.segment_bytes / TRIM_STEPS_PER_SEGMENT;
         // `position` comes from the committed map, and a proposed one may have fewer copies.

@@ -20,6 +20,10 @@ fn build_map_request(replica: &Replica, copy_count: usize) -> Request {
 
 /// Returns a leader whose shard has two copies, and whose log has records of `byte_count` bytes.
 fn start_leader_with_records(byte_count: u64) -> Replica {
+    start_leader_with_reports(byte_count, |_| {})
+}
+
+fn start_leader_with_reports(byte_count: u64, edit_report: fn(&mut ReportProgress)) -> Replica {
     let (mut replica, append) = start_leader();
     let request = build_map_request(&replica, 2);
     send_request(&mut replica, request).unwrap();
@@ -30,11 +34,11 @@ fn start_leader_with_records(byte_count: u64) -> Replica {
     }
     let batch = Bytes::from(batch);
     for sequence in 1..=byte_count.div_ceil(batch.len() as u64) {
-        report_checkpoints(&mut replica, |_| {});
+        report_checkpoints(&mut replica, edit_report);
         let append = Append { sequence, batch: batch.clone(), ..append.clone() };
         send_request(&mut replica, Request::Append(append)).unwrap();
     }
-    report_checkpoints(&mut replica, |_| {});
+    report_checkpoints(&mut replica, edit_report);
     replica
 }
 
@@ -68,6 +72,17 @@ fn log_is_either_trimmed_or_gives_up_its_second_copies() {
         let request = build_map_request(&replica, 1);
         assert_eq!(send_request(&mut replica, request).is_err(), may_trim);
     }
+}
+
+#[test]
+fn checkpoint_in_the_first_segment_allows_no_trimming() {
+    let limit_checkpoint = |report: &mut ReportProgress| {
+        report.checkpointed = report.checkpointed.min(Position(100));
+    };
+    let mut replica = start_leader_with_reports(40 << 20, limit_checkpoint);
+    run_second(&mut replica, 0);
+    assert_eq!(replica.get_trim_position(), Position(100));
+    assert!(!replica.is_trimming_committed());
 }
 
 #[test]
