@@ -12,16 +12,13 @@
 //! Zstandard frame. The checksum stays that of the original, so a replica can compute it from its
 //! own log. Any other object has the version that created its archive.
 
-use std::cell::RefCell;
-use std::io::Cursor;
-
 use bytes::{Buf, BufMut, Bytes};
 use object_store::path::Path;
 use surgepage_format::{compute_checksum, compute_pair_checksum};
 use uuid::Uuid;
-use zstd::bulk::{Compressor, Decompressor};
 
 use crate::ArchiveError;
+use crate::compression::{decompress_frame, try_append_frame};
 
 const MAGIC: &[u8; 8] = b"SURGEARC";
 pub const FORMAT_VERSION: u32 = 2;
@@ -31,18 +28,6 @@ pub const HEADER_BYTES: usize = 32;
 
 /// The header, and the two lengths of a compressed body.
 pub const COMPRESSED_HEADER_BYTES: usize = HEADER_BYTES + 8;
-
-const COMPRESSION_LEVEL: i32 = 1;
-
-/// A body is stored compressed only if that saves one in this many bytes.
-const MIN_SAVING_DIVISOR: usize = 16;
-
-thread_local! {
-    /// A new context costs as much as a small block.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// The header fields that all objects of one archive share.
 #[derive(Clone, Copy)]
@@ -72,30 +57,25 @@ impl Envelope {
         output.put_slice(body);
     }
 
-    /// Like [`Self::append_plain`], but compresses `body` if that makes it smaller. Releases up to
-    /// 0.2.0 cannot read the result.
+    /// Like [`Self::append_plain`], but compresses `body` if that makes it much smaller. Releases up
+    /// to 0.2.0 cannot read the result.
     pub fn append_compressed(self, output: &mut Vec<u8>, body: &[u8], path: &Path) {
-        let (start, frame_start) = (output.len(), output.len() + COMPRESSED_HEADER_BYTES);
-        output.reserve(COMPRESSED_HEADER_BYTES + zstd::zstd_safe::compress_bound(body.len()));
-        output.resize(frame_start, 0);
-        let mut frame = Cursor::new(&mut *output);
-        frame.set_position(frame_start as u64);
-        let frame_bytes = COMPRESSOR
-            .with_borrow_mut(|compressor| compressor.compress_to_buffer(body, &mut frame))
-            .expect("the buffer has the largest size of a frame");
-        match [frame_bytes, body.len()].map(u32::try_from) {
-            [Ok(stored), Ok(original)]
-                if frame_bytes + 8 < body.len() - body.len() / MIN_SAVING_DIVISOR =>
-            {
-                let checksum = compute_pair_checksum(self.id.as_bytes(), body);
-                let header = self.build_compressed_header(path, checksum, [stored, original]);
-                output[start..frame_start].copy_from_slice(&header);
-            }
-            _ => {
-                output.truncate(start);
-                self.append_plain(output, body, path)
-            }
+        if !self.try_append_compressed(output, body, path) {
+            self.append_plain(output, body, path)
         }
+    }
+
+    /// Like [`Self::append_compressed`], but returns `false` in place of appending a plain body.
+    pub fn try_append_compressed(self, output: &mut Vec<u8>, body: &[u8], path: &Path) -> bool {
+        let start = output.len();
+        let Ok(original) = u32::try_from(body.len()) else { return false };
+        let Some(stored) = try_append_frame(output, COMPRESSED_HEADER_BYTES, body) else {
+            return false;
+        };
+        let checksum = compute_pair_checksum(self.id.as_bytes(), body);
+        let header = self.build_compressed_header(path, checksum, [stored as u32, original]);
+        output[start..start + COMPRESSED_HEADER_BYTES].copy_from_slice(&header);
+        true
     }
 
     /// Returns an object of version 3 that ends with `body` itself, which has less than 128 KiB.
@@ -175,16 +155,16 @@ pub fn is_compressed(object: &[u8]) -> bool {
         .is_some_and(|rest| rest.starts_with(&COMPRESSED_VERSION.to_le_bytes()))
 }
 
+/// Returns whether `prefix` starts a compressed object of `object_bytes`.
+pub fn has_compressed_length(prefix: &[u8], object_bytes: u64) -> bool {
+    let stored = prefix.get(HEADER_BYTES..).and_then(|mut lengths| lengths.try_get_u32_le().ok());
+    let expected_bytes = stored.map(|stored| COMPRESSED_HEADER_BYTES as u64 + u64::from(stored));
+    is_compressed(prefix) && expected_bytes == Some(object_bytes)
+}
+
 fn decompress_body(mut body: &[u8]) -> Option<Bytes> {
     let (stored, original) = (body.try_get_u32_le().ok()?, body.try_get_u32_le().ok()?);
-    // The frame states its length too, so one damaged byte cannot cause a large allocation.
-    let frame_length = zstd::zstd_safe::get_frame_content_size(body).ok()??;
-    if (body.len(), frame_length) != (stored as usize, original.into()) {
-        return None;
-    }
-    let result = DECOMPRESSOR
-        .with_borrow_mut(|decompressor| decompressor.decompress(body, original as usize));
-    result.ok().map(Bytes::from)
+    (body.len() == stored as usize).then(|| decompress_frame(body, original as usize))?
 }
 
 fn compute_path_checksum(version: u32, path: &Path) -> u32 {

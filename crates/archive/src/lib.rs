@@ -34,6 +34,7 @@ mod branch_pins;
 mod branches;
 mod catalog;
 mod complete_snapshots;
+mod compression;
 mod direct_write;
 mod envelope;
 mod error;

@@ -2,13 +2,11 @@
 
 use std::collections::VecDeque;
 
-use crc_fast::CrcAlgorithm::Crc32Iscsi;
-use crc_fast::Digest;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use surgepage_format::{Position, combine_checksums, compute_checksum};
 
 use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
-use crate::envelope::COMPRESSED_HEADER_BYTES;
+use crate::envelope::{COMPRESSED_HEADER_BYTES, has_compressed_length};
 use crate::{Archive, ArchiveError, SegmentRange, StoredSegment};
 
 /// Bounds the memory at 12 MiB. The oldest boundaries are forgotten first.
@@ -23,7 +21,7 @@ pub struct BatchChecksum {
 
 /// The running checksum of a log at each recent batch boundary.
 pub struct LogChecksums {
-    digest: Digest,
+    total: BatchChecksum,
     end: Position,
     boundaries: VecDeque<(Position, BatchChecksum)>,
 }
@@ -31,8 +29,8 @@ pub struct LogChecksums {
 impl LogChecksums {
     /// Starts at the batch boundary `start`.
     pub fn new(start: Position) -> Self {
-        let boundaries = [(start, BatchChecksum { checksum: 0, length: 0 })].into();
-        Self { digest: Digest::new(Crc32Iscsi), end: start, boundaries }
+        let total = BatchChecksum { checksum: 0, length: 0 };
+        Self { total, end: start, boundaries: [(start, total)].into() }
     }
 
     /// Returns the end of the last batch.
@@ -40,16 +38,20 @@ impl LogChecksums {
         self.end
     }
 
-    /// Appends the batch that starts at [`Self::get_end`].
-    pub fn push_batch(&mut self, batch: &[u8]) {
-        self.digest.update(&(batch.len() as u32).to_le_bytes());
-        self.digest.update(batch);
-        self.end = self.end + batch.len() as u64;
+    /// Appends the batch that starts at [`Self::get_end`], by its length and its CRC-32C.
+    pub fn push_batch(&mut self, batch_bytes: usize, batch_checksum: u32) {
+        let prefix = (batch_bytes as u32).to_le_bytes();
+        for (checksum, length) in
+            [(compute_checksum(&prefix), prefix.len()), (batch_checksum, batch_bytes)]
+        {
+            self.total.checksum = combine_checksums(self.total.checksum, checksum, length);
+            self.total.length += length as u64;
+        }
+        self.end = self.end + batch_bytes as u64;
         if self.boundaries.len() == MAX_BOUNDARY_COUNT {
             self.boundaries.pop_front();
         }
-        let (checksum, length) = (self.digest.finalize() as u32, self.digest.get_amount());
-        self.boundaries.push_back((self.end, BatchChecksum { checksum, length }));
+        self.boundaries.push_back((self.end, self.total));
     }
 
     /// Forgets the boundaries before `position`.
@@ -72,34 +74,40 @@ impl LogChecksums {
 }
 
 impl Archive {
-    /// Returns those of `segments` whose size or header does not match the expected batches.
+    /// Returns those of `segments` whose size or header does not match the expected batches. If
+    /// their checksum is unknown, only a truncated object is found.
     pub async fn find_mismatched_segments(
         &self,
-        segments: Vec<(StoredSegment, BatchChecksum)>,
+        segments: &[(StoredSegment, Option<BatchChecksum>)],
     ) -> Result<Vec<StoredSegment>, ArchiveError> {
-        let checks = stream::iter(segments).map(async |(segment, batches)| {
-            Ok((!self.has_checksum(segment, batches).await?).then_some(segment))
+        let checks = stream::iter(segments.iter().copied()).map(async |(segment, batches)| {
+            Ok((!self.matches_batches(segment, batches).await?).then_some(segment))
         });
         let results = checks.buffered(MAX_SMALL_REQUESTS_IN_FLIGHT);
         results.try_filter_map(async |segment| Ok(segment)).try_collect().await
     }
 
-    async fn has_checksum(
+    async fn matches_batches(
         &self,
         segment: StoredSegment,
-        batches: BatchChecksum,
+        batches: Option<BatchChecksum>,
     ) -> Result<bool, ArchiveError> {
-        let path = segment.to_path();
-        let envelope = self.get_envelope(&path);
-        let prefix = [envelope.id.as_bytes(), &segment.range.start.0.to_le_bytes()[..]].concat();
-        let prefix_checksum = compute_checksum(&prefix);
-        let checksum =
-            combine_checksums(prefix_checksum, batches.checksum, batches.length as usize);
-        if segment.object_bytes < COMPRESSED_HEADER_BYTES as u64 {
+        let (path, StoredSegment { range, object_bytes, .. }) = (segment.to_path(), segment);
+        if object_bytes < COMPRESSED_HEADER_BYTES as u64 {
             return Ok(false);
         }
-        let prefix = self.backend.get(&path, Some(0..COMPRESSED_HEADER_BYTES as u64)).await?;
+        if batches.is_none() && object_bytes > range.end.bytes_since(range.start) {
+            return Ok(true);
+        }
+        let header = self.backend.get(&path, Some(0..COMPRESSED_HEADER_BYTES as u64)).await?;
+        let Some(batches) = batches else {
+            return Ok(has_compressed_length(&header, object_bytes));
+        };
+        let envelope = self.get_envelope(&path);
+        let prefix = [envelope.id.as_bytes(), &range.start.0.to_le_bytes()[..]].concat();
+        let checksum =
+            combine_checksums(compute_checksum(&prefix), batches.checksum, batches.length as usize);
         let body_bytes = size_of::<Position>() as u64 + batches.length;
-        Ok(envelope.matches_body(&path, (&prefix, segment.object_bytes), (checksum, body_bytes)))
+        Ok(envelope.matches_body(&path, (&header, object_bytes), (checksum, body_bytes)))
     }
 }

@@ -75,7 +75,8 @@ impl Archive {
         Ok((log_start, last_end.max(log_start)))
     }
 
-    /// Returns the segments that continue the log from `after`, up to the first gap.
+    /// Returns the segments that continue the log from `after`, up to the first gap. It may omit
+    /// those that are uploaded during the call.
     pub async fn list_segments_after(
         &self,
         mut after: Position,
@@ -84,8 +85,13 @@ impl Archive {
         loop {
             let segments = self.list_next_segments(after).await?;
             let Some(last) = segments.last() else { return Ok(chain) };
+            let listed_index = after.0 >> DIRECTORY_SHIFT;
             after = last.range.end;
             chain.extend(segments);
+            // Under a fast log, every further listing of that directory would have new segments.
+            if after.0.saturating_add(MAX_SEGMENT_BYTES) >> DIRECTORY_SHIFT == listed_index {
+                return Ok(chain);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use surgepage_archive::{Archive, ArchiveError, ReconstructOptions};
+use surgepage_archive::{Archive, ArchiveError, IndexPlan, ReconstructOptions, SegmentRange};
 use surgepage_checker::generator::Random;
 use surgepage_client::Client;
 use surgepage_config::ClusterConfig;
@@ -14,10 +14,15 @@ use surgepage_format::native::NativeFormat;
 use surgepage_format::{PageId, Position, RecordFormat};
 use surgepage_postgres::PostgresFormat;
 use surgepage_protocol::shard::{ShardId, ShardSet};
+use tokio::time::sleep;
 
 use crate::load::RunContext;
+use crate::monitor::IndexProgress;
 
 /// All saved log must be in the archive this long after the last phase.
+pub(crate) const MAX_ARCHIVE_DELAY: Duration = Duration::from_secs(10);
+
+/// How long a late archive is awaited, so that its delay is measured and its pages are checked.
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -29,25 +34,27 @@ const RESTORE_MEMORY_BYTES: usize = 128 << 20;
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 /// Waits until the archive has all of the log from `start` to `end`, at most until `deadline`.
+/// Returns the time at which it was first seen without a gap.
 pub(crate) async fn wait_until_archived(
     config: &ClusterConfig,
     start: Position,
     end: Position,
     deadline: Instant,
-) -> Result<()> {
-    let archive = loop {
+) -> Result<Instant> {
+    let (archive, archived_time) = loop {
         // Opening it again notices an archive that has been deleted.
         let archive = Archive::open(config).await?;
-        match archive.check_archived(end).await {
-            Err(ArchiveError::NotYetArchived { .. }) if Instant::now() < deadline => {
-                tokio::time::sleep(POLL_INTERVAL).await
-            }
-            result => break result.map(|()| archive)?,
+        let archived = archive.find_log_end().await?;
+        if archived >= end {
+            break (archive, Instant::now());
+        } else if Instant::now() >= deadline {
+            return Err(ArchiveError::NotYetArchived { requested: end, archived }.into());
         }
+        sleep(POLL_INTERVAL).await
     };
     let range = archive.find_restorable_range().await?;
     match range.oldest {
-        Some(oldest) if oldest <= start && range.newest >= end => Ok(()),
+        Some(oldest) if oldest <= start && range.newest >= end => Ok(archived_time),
         Some(oldest) => {
             let newest = range.newest;
             Err(format!("it restores {oldest} to {newest}, but the run wrote {start} to {end}")
@@ -55,6 +62,17 @@ pub(crate) async fn wait_until_archived(
         }
         None => Err("it can restore no position".into()),
     }
+}
+
+/// Returns how much of the log up to `saved` the index of `archive` holds.
+pub(crate) async fn read_index_progress(
+    archive: &Archive,
+    saved: Position,
+) -> Result<IndexProgress> {
+    let (start, runs) = tokio::try_join!(archive.read_log_start(), archive.list_runs())?;
+    let plan = IndexPlan::new(runs, SegmentRange { start, end: saved });
+    let position = plan.list_unindexed_ranges().next().map_or(saved, |range| range.start);
+    Ok(IndexProgress { position, unindexed_bytes: plan.count_unindexed_bytes() })
 }
 
 /// Restores a sample of blocks `0..block_count` at `position`, and compares it with the cluster's

@@ -2,10 +2,13 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde::Serialize;
+use surgepage_archive::Archive;
 use surgepage_client::{Client, ClientError};
 use surgepage_config::ClusterConfig;
 use surgepage_format::{PAGE_SIZE, Position};
@@ -19,9 +22,11 @@ use surgepage_protocol::lineage::get_term_sequence;
 use surgepage_protocol::{ServerId, WorkerId};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use crate::archive_check::read_index_progress;
 use crate::compute_memory_limit;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const INDEX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A large cluster is polled less often, to keep the total below 1,000 requests a second.
@@ -160,6 +165,20 @@ pub(crate) struct Sample {
     pub term: u64,
     /// Why writers are being slowed.
     pub pushback_cause: Option<String>,
+    /// The highest saved position that any replica has reported.
+    pub saved: Position,
+    /// The highest archived position that any replica has reported.
+    pub archived: Option<Position>,
+    pub index: Option<IndexProgress>,
+}
+
+/// The archive's index by page.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IndexProgress {
+    /// The end of the log that it holds without a gap.
+    pub position: Position,
+    /// The saved log that it does not hold.
+    pub unindexed_bytes: u64,
 }
 
 /// The peak memory of a page server.
@@ -189,6 +208,8 @@ pub(crate) struct Observations {
     server_latencies: LatencyHistogram,
     term: u64,
     saved: Position,
+    archived: Option<Position>,
+    index: Option<IndexProgress>,
 }
 
 impl Observations {
@@ -207,6 +228,8 @@ impl Observations {
             NodeStatus::LogReplica(replica) => {
                 self.term = self.term.max(get_term_sequence(replica.term));
                 self.saved = self.saved.max(replica.saved);
+                let archived = replica.archive.as_ref().map(|archive| archive.archived);
+                self.archived = self.archived.max(archived);
             }
             NodeStatus::PageServer(server) => {
                 let page_count: u64 =
@@ -270,6 +293,9 @@ impl Observations {
             memory_bytes: memory_sizes.max().unwrap_or(0),
             term: self.term,
             pushback_cause: pushback.map(ToString::to_string),
+            saved: self.saved,
+            archived: self.archived,
+            index: self.index,
         });
     }
 
@@ -307,6 +333,21 @@ impl Monitor {
         }
     }
 
+    /// A failed request only leaves a sample out. The check after the last phase judges the archive.
+    async fn poll_index(&self) -> Infallible {
+        let (config, mut archive) = (self.client.get_config(), None);
+        loop {
+            if archive.is_none() && config.archive.is_some() && !self.nodes.is_empty() {
+                archive = Archive::open(config).await.ok();
+            }
+            if let Some(archive) = &archive {
+                let progress = read_index_progress(archive, self.get_saved_position()).await.ok();
+                self.observations.borrow_mut().index = progress;
+            }
+            sleep(INDEX_POLL_INTERVAL).await;
+        }
+    }
+
     async fn poll_node(&self, index: u32, node: NodeId) {
         let node_count = self.nodes.len() as u32;
         let poll_interval = SAMPLE_INTERVAL.max(POLL_INTERVAL_PER_NODE * node_count);
@@ -328,12 +369,13 @@ impl Monitor {
 
     /// Takes samples while `step` runs. The status log's times count from `start`.
     pub async fn sample_during<T>(&self, start: Instant, step: impl Future<Output = T>) -> T {
-        let mut step = std::pin::pin!(step);
+        let (mut step, mut index_poller) = (pin!(step), pin!(self.poll_index()));
         let mut ticks = interval(SAMPLE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
                 output = &mut step => return output,
+                never = &mut index_poller => match never {},
                 _ = ticks.tick() => {}
             }
             let mut observations = self.observations.borrow_mut();

@@ -244,7 +244,7 @@ impl Stages<'_> {
         let result =
             wait_until_archived(config, self.log_start, saved, end + ARCHIVE_TIMEOUT).await;
         Some(ArchiveReport {
-            delay_seconds: result.is_ok().then(|| end.elapsed().as_secs_f64()),
+            delay_seconds: result.as_ref().ok().map(|time| (*time - end).as_secs_f64()),
             error: result.err().map(|error| error.to_string()),
             ..ArchiveReport::default()
         })

@@ -269,6 +269,14 @@ impl Entry {
         self.iterate_appends().filter(|batch| !batch.records.is_empty())
     }
 
+    /// Like [`Self::iterate_batches`], with the CRC-32C of each batch's records.
+    pub fn iterate_batch_checksums(&self) -> impl Iterator<Item = (Batch<'_>, u32)> {
+        let commands = self.iterate_commands().zip(self.command_checksums.iter());
+        commands
+            .filter_map(|(command, checksum)| Some((command.into_batch()?, *checksum)))
+            .filter(|(batch, _)| !batch.records.is_empty())
+    }
+
     /// Like [`Self::iterate_batches`], with the empty batches of refused appends.
     pub fn iterate_appends(&self) -> impl Iterator<Item = Batch<'_>> {
         self.iterate_commands().filter_map(Command::into_batch)

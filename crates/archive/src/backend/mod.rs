@@ -38,6 +38,9 @@ use crate::paths::{
 /// Enough parallel segments for 880 MB/s, at 50 ms for each request and 60 MB/s for each connection.
 pub const MAX_WRITES_IN_FLIGHT: usize = 20;
 
+/// Enough parallel segments for 1 GB/s, at 2 ms for each chunk that a network file system writes.
+const MAX_DIRECTORY_SEGMENTS_IN_FLIGHT: usize = 8;
+
 /// How many listings, deletions or small reads run at once.
 pub const MAX_SMALL_REQUESTS_IN_FLIGHT: usize = 64;
 
@@ -111,9 +114,19 @@ impl Backend {
         }
     }
 
-    /// A directory may share its disk with page reads, so it takes one write at a time.
+    /// A directory may share its disk with page reads, so a snapshot or a run writes one object
+    /// at a time.
     pub fn get_max_writes_in_flight(&self) -> usize {
         if self.directory.is_some() { 1 } else { MAX_WRITES_IN_FLIGHT }
+    }
+
+    /// Returns how many segments are uploaded at once if the log's rate needs it. S3 gets twice as
+    /// many as other writes, to catch up after a stall (journal/design/archive/slow-requests.md).
+    pub fn get_max_segments_in_flight(&self) -> usize {
+        match self.directory {
+            Some(_) => MAX_DIRECTORY_SEGMENTS_IN_FLIGHT,
+            None => 2 * MAX_WRITES_IN_FLIGHT,
+        }
     }
 
     /// Fails if a directory archive has disappeared. It would otherwise read as an empty one, from
@@ -335,9 +348,10 @@ impl Backend {
     pub async fn put(
         &self,
         path: &Path,
-        bytes: Vec<u8>,
+        bytes: impl Into<Bytes>,
         mode: PutMode,
     ) -> Result<bool, ArchiveError> {
+        let bytes = bytes.into();
         self.check_writable(path)?;
         if let Some(root) = self.directory.clone() {
             let destination = root.join(path.as_ref());

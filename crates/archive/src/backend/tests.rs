@@ -63,6 +63,33 @@ async fn log_uploads_overlap_and_wait_for_no_other_request() -> anyhow::Result<(
 }
 
 #[tokio::test(start_paused = true)]
+async fn listing_of_segments_ends_although_uploads_are_faster() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let archive = Some(ArchiveConfig::for_directory(directory.path()));
+    let mut archive =
+        Archive::open_or_create(&ClusterConfig { archive, ..ClusterConfig::default() }).await?;
+    let (backend, store, _) = create_throttled_backend().await;
+    archive.backend = backend;
+    store.config_mut(|config| config.wait_list_per_call = Duration::from_millis(100));
+    let mut uploader = LogUploader::new(archive.clone(), Position(0));
+    let mut upload_segments = async |count| {
+        for _ in 0..count {
+            let mut segment = uploader.start_segment();
+            segment.push_batch(&[1]);
+            uploader.submit_segment(segment).await?;
+            sleep(Duration::from_millis(25)).await;
+        }
+        anyhow::Ok(())
+    };
+    upload_segments(3).await?;
+    tokio::select! {
+        segments = archive.list_segments_after(Position(0)) => assert!(segments?.len() >= 3),
+        result = upload_segments(200) => panic!("the listing followed all uploads: {result:?}"),
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn request_without_a_reply_is_retried_and_then_fails() {
     let (backend, store, path) = create_throttled_backend().await;
     store.config_mut(|config| config.wait_get_per_call = Duration::from_hours(24));

@@ -17,6 +17,7 @@ mod named_objects;
 mod ownership;
 mod page_reader;
 mod pages;
+mod parallel_uploads;
 mod retention;
 mod s3;
 mod scrub;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub struct StoreState {
     pub damaged_prefix: Option<String>,
     /// Whether listings also have the directories of deleted objects, as in a versioned bucket.
     pub is_versioned: bool,
+    /// With it, uploads are reordered, and some are refused before or after they are stored.
+    pub upload_faults: Option<fastrand::Rng>,
     write_count: usize,
     deleted_keys: BTreeSet<String>,
     /// The key id of the current client. Earlier clients have crashed.
@@ -168,7 +171,13 @@ async fn serve_connection(
     let mut stream = BufReader::new(stream);
     loop {
         let request = read_request(&mut stream).await?;
-        let reply = state.lock().unwrap().answer_request(&request, &interruption);
+        let (delay, fault) = state.lock().unwrap().draw_upload_fault(&request).unwrap_or_default();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let reply = (fault != Some(UploadFault::LostRequest))
+            .then(|| state.lock().unwrap().answer_request(&request, &interruption));
+        let reply = if fault.is_some() { Some(build_reply(403, "")) } else { reply.flatten() };
         let Some((status, headers, body)) = reply else {
             return stream.read_to_end(&mut Vec::new()).await.ok().map(drop);
         };
@@ -186,7 +195,19 @@ fn build_reply(status: u16, body: impl Into<Bytes>) -> Reply {
     (status, String::new(), body.into())
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum UploadFault {
+    LostRequest,
+    LostReply,
+}
+
 impl StoreState {
+    fn draw_upload_fault(&mut self, request: &Request) -> Option<(Duration, Option<UploadFault>)> {
+        let random = self.upload_faults.as_mut().filter(|_| request.method == "PUT")?;
+        let faults = [UploadFault::LostRequest, UploadFault::LostReply];
+        Some((Duration::from_millis(random.u64(..20)), faults.get(random.usize(..30)).copied()))
+    }
+
     /// Returns whether `write` has had an effect.
     pub fn apply_write(
         &mut self,

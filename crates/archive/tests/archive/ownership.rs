@@ -154,12 +154,12 @@ async fn header_tells_whether_a_segment_holds_the_same_batches() -> Result<()> {
         for batch in archive.read_segment(*segment).await? {
             let mut bytes = batch.bytes.to_vec();
             bytes[0] ^= u8::from(batch.start == fixture.get_position(150));
-            checksums.push_batch(&bytes);
+            checksums.push_batch(bytes.len(), surgepage_format::compute_checksum(&bytes));
         }
     }
     let expected = (segments.iter())
-        .map(|segment| (*segment, checksums.find_checksum(segment.range).unwrap()));
-    assert_eq!(archive.find_mismatched_segments(expected.collect()).await?, [segments[1]]);
+        .map(|segment| (*segment, Some(checksums.find_checksum(segment.range).unwrap())));
+    assert_eq!(archive.find_mismatched_segments(&Vec::from_iter(expected)).await?, [segments[1]]);
     Ok(())
 }
 

@@ -55,6 +55,7 @@ impl Measurements {
         let lag_bounds =
             self.cluster.samples.iter().filter_map(|sample| sample.max_apply_lag_bytes);
         let memory = self.cluster.find_peak_memory();
+        let peak_lag_seconds = find_peak_archive_lag(&self.cluster.samples, &self.cluster.samples);
         let mut report = Report {
             holds: false,
             unmet_conditions: Vec::new(),
@@ -97,7 +98,7 @@ impl Measurements {
             },
             cpus,
             scaled_workload: workload.clone(),
-            archive: self.archive,
+            archive: self.archive.map(|archive| ArchiveReport { peak_lag_seconds, ..archive }),
             drain: self.drain,
             faults: self.faults,
             node_failures: self.node_failures,
@@ -209,6 +210,7 @@ impl Measurements {
             let total_budget: f64 = samples.clone().map(|sample| sample.replay_budget).sum();
             let get_time = |seconds| self.start + Duration::from_secs_f64(seconds);
             let host_stall = self.host.find_longest_stall(get_time(span.start)..get_time(span.end));
+            let index_progress = self.find_sample(span.end).and_then(|sample| sample.index);
             WindowReport {
                 start_seconds: span.start,
                 duration_seconds: span.end - span.start,
@@ -226,6 +228,12 @@ impl Measurements {
                 page_server_cpu_seconds: self.get_increase(Counter::PageServerCpuSeconds, &span),
                 page_server_memory_bytes: self.find_peak(&span, |sample| sample.memory_bytes),
                 page_server_disk_bytes: self.find_peak(&span, |sample| sample.disk_bytes),
+                archive_lag_seconds: find_peak_archive_lag(
+                    &self.cluster.samples,
+                    samples.as_slice(),
+                ),
+                indexed_position: index_progress.map(|progress| progress.position.0),
+                unindexed_log_bytes: index_progress.map(|progress| progress.unindexed_bytes),
                 host_stall_ms: host_stall.as_micros() as f64 / 1000.0,
                 load_threads: thread_stalls.iter().map(|windows| windows[index]).collect(),
             }
@@ -306,6 +314,17 @@ impl Measurements {
 fn get_phase_span(workload: &Workload, phase_index: usize) -> Range<f64> {
     workload.get_phase_start(phase_index).as_secs_f64()
         ..workload.get_phase_start(phase_index + 1).as_secs_f64()
+}
+
+/// Returns the greatest age of unarchived log in `samples`, which are a part of `all_samples`.
+fn find_peak_archive_lag(all_samples: &[Sample], samples: &[Sample]) -> Option<f64> {
+    let compute_lag = |sample: &Sample| {
+        let archived = sample.archived?;
+        let index = all_samples.partition_point(|earlier| earlier.saved <= archived);
+        let saved_time = all_samples.get(index).map_or(sample.time, |earlier| earlier.time);
+        Some(sample.time.saturating_duration_since(saved_time).as_secs_f64())
+    };
+    samples.iter().filter_map(compute_lag).reduce(f64::max)
 }
 
 fn sum_saved_bytes(intervals: &[Interval]) -> u64 {

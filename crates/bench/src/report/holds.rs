@@ -5,7 +5,7 @@ use surgepage_protocol::byte_size::format_bytes;
 use super::text::format_milliseconds;
 use super::{ArchiveReport, PhaseReport, Report};
 use crate::Action;
-use crate::archive_check::ARCHIVE_TIMEOUT;
+use crate::archive_check::MAX_ARCHIVE_DELAY;
 
 /// Read p99 must stay under this.
 pub const READ_P99_LIMIT_MS: f64 = 4.0;
@@ -67,9 +67,9 @@ fn check_archive(archive: &ArchiveReport) -> Option<String> {
     } else if wrong_pages > 0 {
         Some(format!("{wrong_pages} of {restored_pages} pages restored from the archive are wrong"))
     } else {
-        let limit = ARCHIVE_TIMEOUT.as_secs_f64();
+        let limit = MAX_ARCHIVE_DELAY.as_secs_f64();
         let seconds = archive.delay_seconds.filter(|seconds| *seconds > limit)?;
-        Some(format!("the archive had all saved log after {seconds:.0} s, not within {limit} s"))
+        Some(format!("the archive had all saved log after {seconds:.1} s, not within {limit} s"))
     }
 }
 
@@ -173,8 +173,8 @@ mod tests {
     #[test]
     fn late_or_wrong_archive_is_an_unmet_condition() {
         assert_eq!(
-            list_conditions_after(|_, archive| archive.delay_seconds = Some(61.0)),
-            ["the archive had all saved log after 61 s, not within 60 s"]
+            list_conditions_after(|_, archive| archive.delay_seconds = Some(10.1)),
+            ["the archive had all saved log after 10.1 s, not within 10 s"]
         );
         assert_eq!(
             list_conditions_after(|_, archive| archive.wrong_pages = 1),

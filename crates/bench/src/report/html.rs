@@ -91,7 +91,7 @@ fn build_panels(report: &Report) -> Vec<Panel> {
     let pushback = Series::new(report, "writers slowed", |window| {
         Some((100.0 * window.pushback_seconds / window.duration_seconds).min(100.0))
     });
-    vec![
+    let mut panels = vec![
         linear("Log, MB/s", None, log_rates),
         latency("Read latency, ms", READ_P99_LIMIT_MS, read_latencies),
         linear("Apply lag, MB", Some(report.max_apply_lag_bytes as f64 / 1e6), vec![lag]),
@@ -108,5 +108,14 @@ fn build_panels(report: &Report) -> Vec<Panel> {
             Some(report.page_server_memory_limit_bytes as f64 / 1e6),
             vec![memory],
         ),
-    ]
+    ];
+    if report.archive.is_some() {
+        let archive_lag = Series::new(report, "oldest log", |window| window.archive_lag_seconds);
+        let index_lag = Series::new(report, "unindexed log", |window| {
+            window.unindexed_log_bytes.map(|bytes| bytes as f64 / 1e6)
+        });
+        panels.push(linear("Archive lag, s", None, vec![archive_lag]));
+        panels.push(linear("Index lag, MB", None, vec![index_lag]));
+    }
+    panels
 }

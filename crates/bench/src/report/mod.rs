@@ -160,6 +160,8 @@ pub struct FaultReport {
 pub struct ArchiveReport {
     /// From the end of the last phase until `bench` itself finds all saved log in the archive.
     pub delay_seconds: Option<f64>,
+    /// The largest `archive_lag_seconds`, also after the last phase.
+    pub peak_lag_seconds: Option<f64>,
     pub restored_pages: u64,
     pub wrong_pages: u64,
     pub error: Option<String>,
@@ -190,6 +192,12 @@ pub struct WindowReport {
     pub page_server_cpu_seconds: f64,
     pub page_server_memory_bytes: u64,
     pub page_server_disk_bytes: u64,
+    /// The greatest age of saved log that no replica reported as archived.
+    pub archive_lag_seconds: Option<f64>,
+    /// The end of the log that the archive's index holds without a gap.
+    pub indexed_position: Option<u64>,
+    /// The saved log that the archive's index does not hold.
+    pub unindexed_log_bytes: Option<u64>,
     /// The longest late wake-up, stolen CPU time or, with a local cluster, disk operation that the
     /// probes met. It explains a slow second, and never excuses one.
     pub host_stall_ms: f64,

@@ -115,6 +115,14 @@ impl Report {
             text +=
                 &format!("\nThe backlog drained in {seconds:.1} s, with {images_written} images.");
         }
+        if let Some(ArchiveReport { peak_lag_seconds: Some(seconds), .. }) = self.archive {
+            text += &format!("\nThe archive trailed the log by up to {seconds:.1} s");
+            let windows = self.time_series.iter();
+            if let Some(bytes) = windows.filter_map(|window| window.unindexed_log_bytes).max() {
+                text += &format!(", and its index by up to {}", format_bytes(bytes));
+            }
+            text += ".";
+        }
         if let Some(ArchiveReport { delay_seconds: Some(seconds), restored_pages, .. }) =
             self.archive
         {

@@ -3,15 +3,19 @@
 //! The first follower uploads, which spares the leader's link. Each other replica takes over after
 //! its own delay without progress, and stops when it sees another replica's segment. Two uploaders
 //! only duplicate work, so they need no lock.
+//!
+//! While a new segment fills before the earlier ones are stored, the uploads never pause, and the
+//! archive is checked beside them. A pause would let the log leave memory before its upload.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use surgepage_archive::{Archive, ArchiveError, LogUploader, SEGMENT_BYTES, SegmentStamp};
 use surgepage_format::Position;
 use surgepage_log::{ArchiveEvent, Replica};
 use tokio::runtime::Handle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::delays::record_backlog_delay;
 use super::health::{replace_error, report_event};
@@ -24,14 +28,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// How often the saved log is checked for a full segment while uploads are in flight.
+const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// How long each replica waits for the one before it in the upload order.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 
 /// How often the archive is checked while there is nothing to upload.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// How often the archive's identity is checked while uploads follow each other.
-const IDENTITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the archive is checked while uploads follow each other.
+const BUSY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn run_uploads(handle: &LogHandle, upload_interval: Duration) {
     let link = &handle.0.archive;
@@ -97,7 +104,8 @@ async fn upload_until_error(
     let saved_position = handle.watch_saved_position();
     // When unarchived log was first seen, and when its upload became due.
     let (mut pending_since, mut due_since) = (Instant::now(), None);
-    let (mut check_time, mut is_uploader) = (Instant::now(), false);
+    // Only the replica that uploads has an uploader, which keeps its buffers.
+    let (mut check_time, mut uploader) = (Instant::now(), None::<LogUploader>);
     loop {
         link.record_step();
         owned.check_epoch()?;
@@ -119,13 +127,20 @@ async fn upload_until_error(
         }
         if is_due {
             let stall_time = due_since.get_or_insert_with(Instant::now).elapsed();
-            is_uploader = owned.archived == archived
-                && (is_uploader || stall_time >= TAKEOVER_DELAY * get_upload_rank(handle));
-            if is_uploader {
-                owned.archived = tokio::select! {
-                    result = upload_backlog(handle, &owned) => result?,
-                    error = wait_for_replaced_archive(&owned.archive) => return Err(error.into()),
-                };
+            uploader.take_if(|uploader| uploader.get_archived() != owned.archived);
+            if owned.archived == archived && stall_time >= TAKEOVER_DELAY * get_upload_rank(handle)
+            {
+                uploader.get_or_insert_with(|| LogUploader::new(owned.archive.clone(), archived));
+            }
+            if let Some(active_uploader) = &mut uploader {
+                let (archive, should_stop) = (&owned.archive, AtomicBool::new(false));
+                tokio::select! {
+                    result = upload_backlog(handle, archive, active_uploader, &should_stop) => result?,
+                    error = wait_for_replaced_archive(archive) => return Err(error.into()),
+                    never = watch_archive(handle, archive, &mut mirror, &should_stop) => match never {},
+                }
+                owned.archived = active_uploader.get_archived();
+                uploader.take_if(|_| should_stop.load(Relaxed));
             }
         }
         if owned.archived > archived {
@@ -134,7 +149,7 @@ async fn upload_until_error(
         }
         if !is_due {
             sleep(POLL_INTERVAL).await;
-        } else if !is_uploader {
+        } else if uploader.is_none() {
             sleep(STANDBY_POLL_INTERVAL).await;
         }
     }
@@ -151,7 +166,7 @@ fn get_upload_rank(handle: &LogHandle) -> u32 {
 /// Returns once the prefix is known to have lost the archive. No upload waits for this check.
 async fn wait_for_replaced_archive(archive: &Archive) -> ArchiveError {
     loop {
-        sleep(IDENTITY_CHECK_INTERVAL).await;
+        sleep(BUSY_CHECK_INTERVAL).await;
         if let Err(error) = archive.check_identity().await
             && !matches!(error, ArchiveError::Store(_) | ArchiveError::Timeout(_))
         {
@@ -160,35 +175,73 @@ async fn wait_for_replaced_archive(archive: &Archive) -> ArchiveError {
     }
 }
 
-/// Uploads the saved log after `owned.archived`, until less than a full segment remains.
+/// Sets `should_stop` once another replica uploads the same log, or another log owns the archive.
+/// No upload waits for these requests.
+async fn watch_archive(
+    handle: &LogHandle,
+    archive: &Archive,
+    mirror: &mut Mirror<'_>,
+    should_stop: &AtomicBool,
+) -> Infallible {
+    loop {
+        sleep(BUSY_CHECK_INTERVAL).await;
+        let archived = handle.0.archive.status.borrow().archived;
+        let list_segments = archive.list_next_segments(Position(archived.0.saturating_sub(1)));
+        let (owner_result, listing) = tokio::join!(check_owner(handle, archive), list_segments);
+        // Of two uploaders, at least the slower one lists a range twice.
+        let has_overlap = listing.is_ok_and(|segments| {
+            segments.array_windows().any(|[left, right]| right.range.start < left.range.end)
+        });
+        if has_overlap || matches!(owner_result, Err(UploadError::OtherOwner)) {
+            should_stop.store(true, Relaxed);
+        }
+        mirror.update(archive).await;
+    }
+}
+
+/// Uploads the saved log, until less than a full segment remains and every upload has finished.
 async fn upload_backlog(
     handle: &LogHandle,
-    owned: &OwnedArchive<'_>,
-) -> Result<Position, UploadError> {
-    let (archive, archived) = (&owned.archive, owned.archived);
-    record_backlog_delay(handle, archive, archived).await?;
-    let mut uploader = LogUploader::new(archive.clone(), archived);
+    archive: &Archive,
+    uploader: &mut LogUploader,
+    should_stop: &AtomicBool,
+) -> Result<(), UploadError> {
+    let (saved_position, mut recorded) = (handle.watch_saved_position(), uploader.get_archived());
+    let mut record_uploads = |uploader: &LogUploader| {
+        if uploader.get_archived() > recorded {
+            recorded = uploader.get_archived();
+            record_progress(handle, recorded);
+        }
+    };
+    let mut has_new_log = true;
     loop {
         let mut segment = uploader.start_segment();
+        let start = segment.get_end();
+        if std::mem::take(&mut has_new_log) {
+            record_backlog_delay(handle, archive, start).await?;
+        }
         fill_segment(handle, &mut segment, Position::MAX).await?;
         let end = segment.get_end();
-        if end == archived {
+        if end == start {
             // No batch of this log starts where the archived log ends.
-            return Err(UploadError::Diverged(archived));
+            return Err(UploadError::Diverged(start));
         }
         let (lineage, archive_lineage) = (get_lineage(handle), archive.get_lineage().await?);
         if lineage.get_epoch() != archive_lineage.get_epoch() {
             // An epoch uploads nothing before it owns the archive.
-            return Ok(uploader.finish().await?);
+            return Ok(uploader.finish().await.map(drop)?);
         }
         let origin = archive_lineage.choose_origin(&lineage, end);
         segment.stamp = origin.map(|origin| SegmentStamp { origin, time: SystemTime::now() });
         uploader.submit_segment(segment).await?;
-        if uploader.get_archived() > archived {
-            record_progress(handle, uploader.get_archived());
-        }
-        if handle.watch_saved_position().borrow().bytes_since(end) < SEGMENT_BYTES {
-            return Ok(uploader.finish().await?);
+        record_uploads(uploader);
+        while should_stop.load(Relaxed) || saved_position.borrow().bytes_since(end) < SEGMENT_BYTES
+        {
+            if let Ok(result) = timeout(SEGMENT_POLL_INTERVAL, uploader.finish()).await {
+                return Ok(result.map(drop)?);
+            }
+            record_uploads(uploader);
+            has_new_log = true;
         }
     }
 }

@@ -27,6 +27,9 @@ const SETTLED_POLL_COUNT: u32 = 100;
 /// uploaders had compared the older ones with the same log.
 const MAX_DOWNLOAD_COUNT: usize = 8;
 
+/// The headers of this many segments are read in a few round trips.
+const HEADERS_PER_STEP: usize = 256;
+
 #[derive(Debug, thiserror::Error)]
 pub(super) enum UploadError {
     #[error(transparent)]
@@ -201,19 +204,18 @@ impl<'a> OwnedArchive<'a> {
         let Some(end) = segments.last().map(|last| last.range.end) else { return Ok(()) };
         extend_checksums(self.handle, end).await;
         let checksums = self.handle.0.archive.checksums.lock().await;
-        let (mut known, mut suspects) = (Vec::new(), Vec::new());
+        let (mut expected, mut suspects) = (Vec::new(), Vec::new());
         for (index, &segment) in segments.iter().enumerate() {
-            let StoredSegment { range, object_bytes, .. } = segment;
-            if let Some(checksum) = checksums.find_checksum(range) {
-                known.push((segment, checksum));
-            } else if index + MAX_DOWNLOAD_COUNT >= segments.len()
-                || object_bytes <= range.end.bytes_since(range.start)
-            {
-                suspects.push(segment);
+            match checksums.find_checksum(segment.range) {
+                None if index + MAX_DOWNLOAD_COUNT >= segments.len() => suspects.push(segment),
+                checksum => expected.push((segment, checksum)),
             }
         }
         drop(checksums);
-        suspects.extend(self.archive.find_mismatched_segments(known).await?);
+        for expected in expected.chunks(HEADERS_PER_STEP) {
+            suspects.extend(self.archive.find_mismatched_segments(expected).await?);
+            self.handle.0.archive.record_step();
+        }
         for segment in suspects {
             self.compare_segment(segment).await?;
             self.handle.0.archive.record_step();
@@ -339,9 +341,9 @@ async fn extend_checksums(handle: &LogHandle, end: Position) {
                 log.get_commit().position,
             )
         });
-        for batch in entries.iter().flatten().flat_map(Entry::iterate_batches) {
+        for (batch, checksum) in entries.iter().flatten().flat_map(Entry::iterate_batch_checksums) {
             if batch.start == checksums.get_end() {
-                checksums.push_batch(batch.records);
+                checksums.push_batch(batch.records.len(), checksum);
             }
         }
         if checksums.get_end() == start {

@@ -58,11 +58,17 @@ struct Arguments {
     cores_per_server: u16,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Time only the uploads of a log with this rate, with 50 ms for each request and 1 in 200 stalled
+    /// Time only the uploads of a log with this rate, with 1 in 200 requests stalled
     #[arg(long)]
     upload_mb_per_second: Option<f64>,
     #[arg(long, default_value_t = 20)]
     upload_seconds: u64,
+    /// The time that each request takes longer while uploads are timed
+    #[arg(long, default_value_t = 50)]
+    request_ms: u64,
+    /// The upload rate of each connection
+    #[arg(long, default_value_t = f64::INFINITY)]
+    connection_mb_per_second: f64,
 }
 
 struct Measurement {
@@ -78,10 +84,12 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let page_count = (arguments.database_mb * 1_000_000 / PAGE_SIZE as u64) as u32;
     let initial = InitialPages { page_count, random_bytes: arguments.random_page_bytes };
-    let delays = match arguments.upload_mb_per_second {
-        Some(_) => Delays { request: Duration::from_millis(50), stall_probability: 1.0 / 200.0 },
-        None => Delays { request: Duration::from_millis(20), stall_probability: 0.0 },
+    let (request, stall_probability) = match arguments.upload_mb_per_second {
+        Some(_) => (Duration::from_millis(arguments.request_ms), 1.0 / 200.0),
+        None => (Duration::from_millis(20), 0.0),
     };
+    let bytes_per_second = arguments.connection_mb_per_second * 1e6;
+    let delays = Delays { request, stall_probability, bytes_per_second };
     let mut measurement = Measurement {
         binary: std::env::current_exe()?.with_file_name("../surgepage"),
         store: ObjectStore::start(&arguments.directory.join("s3"), delays).await?,

@@ -16,13 +16,15 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 #[derive(Clone, Copy)]
 pub struct Delays {
     pub request: Duration,
     /// The share of requests that never reach the server.
     pub stall_probability: f64,
+    /// The upload rate of one connection.
+    pub bytes_per_second: f64,
 }
 
 const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin"],
@@ -126,7 +128,7 @@ async fn forward(
     traffic: Arc<Traffic>,
 ) -> Result<()> {
     let mut buffer = vec![0; 256 << 10];
-    let is_request = request_delays.is_some();
+    let (is_request, mut due_time) = (request_delays.is_some(), Instant::now());
     while let length @ 1.. = input.read(&mut buffer).await? {
         let bytes = &buffer[..length];
         if is_idle.swap(!is_request, Relaxed)
@@ -139,7 +141,13 @@ async fn forward(
                 tokio::io::copy(&mut input, &mut tokio::io::sink()).await?;
                 break;
             }
-            sleep(delays.request).await;
+            due_time = Instant::now() + delays.request;
+        }
+        if let Some(delays) = request_delays {
+            due_time += Duration::from_secs_f64(length as f64 / delays.bytes_per_second);
+            if due_time > Instant::now() {
+                sleep_until(due_time).await;
+            }
         }
         if is_request { &traffic.sent_bytes } else { &traffic.received_bytes }
             .fetch_add(length as u64, Relaxed);

@@ -167,6 +167,9 @@ fn run_in_memory_reads_under_a_lease_and_after_writes_and_drains() {
         let value = report.pointer(pointer).and_then(Value::as_u64);
         assert!(value >= Some(minimum), "{pointer} is {value:?}");
     }
+    assert!(report["archive"]["peak_lag_seconds"].as_f64() > Some(0.0), "{}", report["archive"]);
+    let windows = report["time_series"].as_array().unwrap();
+    assert!(windows.iter().any(|window| window["unindexed_log_bytes"].as_u64() > Some(0)));
     assert!(report["time_series"][1]["host_stall_ms"].as_f64() > Some(0.0));
 }
 
