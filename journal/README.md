@@ -104,7 +104,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [One owner for each archive](design/archive/archive-ownership.md)
 - [Rebuilding from the archive at 4,000 workers](design/archive/archive-shard-log.md)
 - [Writing a directory archive on the disk that serves reads](design/archive/archive-writes.md)
-- [Slow and stalled S3 requests, checksums and roles](design/archive/slow-requests.md)
+- [Slow and stalled S3 requests, checksums and roles](design/archive/slow-requests.md), [the cost of uploads](design/archive/upload-cost.md)
 
 ## PostgreSQL
 
