@@ -128,6 +128,37 @@ fn empty_store_copies_from_a_peer_only_if_the_leader_will_trim_the_whole_log() {
 }
 
 #[test]
+fn one_load_takes_all_lost_shards_although_their_peers_answer_after_the_survey() {
+    const REPLY_DELAY_TURNS: usize = 40;
+    let config = ClusterConfig { archive: Some(Default::default()), ..ClusterConfig::default() };
+    let shard_servers = Vec::from_iter((0..64).map(|shard| vec![0, 1 + shard % 8]));
+    let (mut worker, saved) =
+        (create_cluster_worker(config, &shard_servers, |_| {}), Position(100));
+    let mut replies = Vec::new();
+    for turn in 0..10 * REPLY_DELAY_TURNS {
+        for output in run_worker(&mut worker, Duration::from_millis(20)) {
+            let Output::Call(id, call) = output else { continue };
+            let (delay, result) = match call {
+                Call::GetLeaderStatus => {
+                    let status = ReplicaStatus { saved, horizon: saved, ..Default::default() };
+                    (0, Ok(CallReply::LeaderStatus(status.into())))
+                }
+                Call::ListPages { .. } => (REPLY_DELAY_TURNS, Err(CallError("empty".to_owned()))),
+                Call::FindArchiveRange => (0, Ok(CallReply::ArchiveRange(Position(0)..=saved))),
+                Call::StartReconstruction { shards, .. } => return assert_eq!(shards.0.len(), 64),
+                _ => continue,
+            };
+            replies.push((turn + delay, id, result));
+        }
+        let now = worker.get_host_mut().now;
+        for (_, id, result) in replies.extract_if(.., |(due_turn, ..)| *due_turn == turn) {
+            worker.handle_call_result(now, id, result);
+        }
+    }
+    panic!("no load from the archive started");
+}
+
+#[test]
 fn shards_without_a_copy_are_loaded_before_those_that_a_peer_serves() {
     let config = ClusterConfig { archive: Some(Default::default()), ..ClusterConfig::default() };
     // Server 2 is down too.

@@ -375,11 +375,11 @@ impl ShardLoader {
                 self.next_plan_time = now + DROP_POLL_INTERVAL;
                 Phase::Planning
             }
-            Source::Unknown(copies) => Phase::SurveyingPeers(PeerSurvey::start(
+            Source::Unknown(copies, timeout) => Phase::SurveyingPeers(PeerSurvey::start(
                 copies,
                 leader.saved,
                 &mut state.outbox,
-                now,
+                now + timeout,
             )),
             Source::Peer(peer) => {
                 let call = start_peer_check(&mut state.outbox, peer, self.shards[0], leader.saved);

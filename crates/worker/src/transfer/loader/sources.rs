@@ -8,6 +8,7 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::shard::ShardId;
 
+use super::survey::{FULL_SURVEY_TIMEOUT, SURVEY_TIMEOUT};
 use crate::output::CallError;
 use crate::reads::SHARD_NOT_LOADED_REASON;
 use crate::state::SharedState;
@@ -21,8 +22,8 @@ const TRIM_DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) enum Source {
     /// The leader has yet to decide whether it trims the log.
     Undecided,
-    /// These peers must first be asked, each for one shard.
-    Unknown(BTreeMap<WorkerId, ShardId>),
+    /// These peers must first be asked, each for one shard, with this timeout.
+    Unknown(BTreeMap<WorkerId, ShardId>, Duration),
     Peer(WorkerId),
     /// With the peers whose outage is the reason for it.
     Archive(PeerProbe),
@@ -39,6 +40,8 @@ pub(super) struct SourceSelector {
     failed_peers: BTreeSet<WorkerId>,
     /// Whether all peers have been asked since then.
     has_surveyed: bool,
+    /// The peers whose checks have had their full timeout since then.
+    checked_peers: BTreeSet<WorkerId>,
     /// Since when no peer has provided the missing shards.
     peer_outage_start: Option<Instant>,
     /// Since when an empty store has waited for [`TRIM_DECISION_TIMEOUT`].
@@ -60,6 +63,7 @@ impl SourceSelector {
 
     pub fn retry_all_peers(&mut self) {
         self.failed_peers.clear();
+        self.checked_peers.clear();
         self.has_surveyed = false;
     }
 
@@ -75,6 +79,7 @@ impl SourceSelector {
         error: Option<&CallError>,
         now: Instant,
     ) {
+        self.checked_peers.insert(peer);
         let Some(error) = error else {
             self.peer_failure_times.remove(&peer);
             return;
@@ -154,15 +159,21 @@ impl SourceSelector {
             shards.iter().find_map(find_peer).filter(|_| !is_new_cluster || has_archive_failed)
         {
             if has_archive && !has_archive_failed {
-                let copies = list_peer_copies(state, shards);
+                let mut copies = list_peer_copies(state, shards);
                 if copies.len() > 1 && !self.has_surveyed {
                     self.has_surveyed = true;
-                    return Ok(Source::Unknown(copies));
+                    return Ok(Source::Unknown(copies, SURVEY_TIMEOUT));
                 }
                 let is_lost = |shard: &ShardId| {
                     find_peer(shard).is_none() && (is_empty || self.is_lost(state, *shard, now))
                 };
                 if shards.iter().any(is_lost) {
+                    // Each load downloads the whole log, so one must take all lost shards.
+                    copies.retain(|peer, _| !self.checked_peers.contains(peer));
+                    if !copies.is_empty() {
+                        self.checked_peers.extend(copies.keys());
+                        return Ok(Source::Unknown(copies, FULL_SURVEY_TIMEOUT));
+                    }
                     shards.retain(is_lost);
                     return Ok(Source::Archive(self.create_probe(state, shards, now)));
                 }

@@ -13,7 +13,10 @@ use crate::output::{Outbox, PendingCall};
 use crate::transfer::source_check::start_peer_check;
 
 /// A peer that has not answered by then is checked again before its first batch.
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The timeout before a load from the archive. Each call ends sooner by itself.
+pub(super) const FULL_SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct PeerSurvey {
     calls: Vec<(WorkerId, ShardId, PendingCall<PageList>)>,
@@ -26,14 +29,11 @@ impl PeerSurvey {
         copies: BTreeMap<WorkerId, ShardId>,
         saved: Position,
         outbox: &mut Outbox,
-        now: Instant,
+        deadline: Instant,
     ) -> Self {
         let start_check =
             |(peer, shard)| (peer, shard, start_peer_check(outbox, peer, shard, saved));
-        Self {
-            calls: copies.into_iter().map(start_check).collect(),
-            deadline: now + SURVEY_TIMEOUT,
-        }
+        Self { calls: copies.into_iter().map(start_check).collect(), deadline }
     }
 
     /// Passes the results that have arrived to `sources`. Returns whether the survey has ended.
