@@ -14,7 +14,8 @@ pub struct SelectedPages<'a>(Vec<PageWindow<'a>>);
 
 impl Reconstruction {
     /// Reads `page_ids` over all of the reconstruction's positions. It omits the pages that exceed
-    /// the memory limit, and those that an unverified snapshot may have skipped.
+    /// the memory limit, and those that an unverified snapshot may have skipped. A page that exceeds
+    /// the limit by itself has only its newest intervals.
     pub async fn read_selected_pages(
         &self,
         page_ids: BTreeMap<ShardId, BTreeSet<PageId>>,
@@ -23,6 +24,7 @@ impl Reconstruction {
         for (shard, page_ids) in page_ids {
             let mut window = self.create_window(PageId::default(), shard_count);
             window.select_pages(page_ids);
+            window.limit_history(Position::MAX);
             self.read_snapshot(shard, &mut window).await?;
             if !self.is_verified(shard) {
                 window.select_inserted_pages();

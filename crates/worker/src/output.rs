@@ -89,8 +89,14 @@ pub enum Call {
     /// it reads only that page, up to there. A page may have only its newest intervals.
     ReadHistories { shard: ShardId, first_page: PageId, end: Option<Position> },
     /// Reconstructs the history of `page_ids` in log `epoch`, for [`CallReply::ReconstructedPages`].
-    /// It may extend `range` to a later received position of the worker.
-    ReconstructPages { page_ids: Vec<PageId>, range: RangeInclusive<Position>, epoch: Epoch },
+    /// With `may_extend`, it extends `range` to a later received position of the worker. A page may
+    /// have only its newest intervals.
+    ReconstructPages {
+        page_ids: Vec<PageId>,
+        range: RangeInclusive<Position>,
+        epoch: Epoch,
+        may_extend: bool,
+    },
 }
 
 /// Defines [`CallReply`], and the conversion to each variant's value.

@@ -6,6 +6,6 @@
 - **Fix:** such a page keeps only its newest intervals. The worker installs those, and asks for the ones before them.
 - **Test:** `load_of_a_page_whose_history_exceeds_the_memory_limit_stays_within_it`.
 - **Cost:** each further part reads the shard's snapshot and records again. A part holds records of about a sixteenth of the store's memory.
-- **Not covered:** the repair of a damaged page from the archive or the log still holds its whole history. A load also holds one whole segment, of
+- **Not covered:** a load holds one whole segment, of
   up to 28 MiB, since the segment has one checksum. With batches of 20 MiB in a directory archive, an empty server with the lowest limit, 52 MiB,
   peaked at 47 MiB. A download from S3 briefly needs a second copy of the segment, which was not measured.

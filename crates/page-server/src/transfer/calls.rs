@@ -117,9 +117,12 @@ impl CallRunner {
             Call::CheckArchiveRestorable(shards) => {
                 CallReply::Done(verify_archived_shards(server, shards).await?)
             }
-            Call::ReconstructPages { page_ids, range, epoch } => CallReply::ReconstructedPages(
-                reconstruct_pages(server.clone(), worker.clone(), page_ids, range, epoch).await?,
-            ),
+            Call::ReconstructPages { page_ids, range, epoch, may_extend } => {
+                let worker = may_extend.then(|| worker.clone());
+                CallReply::ReconstructedPages(
+                    reconstruct_pages(server.clone(), worker, page_ids, range, epoch).await?,
+                )
+            }
             call => unreachable!("{call:?} is dispatched elsewhere"),
         })
     }

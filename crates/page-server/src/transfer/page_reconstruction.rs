@@ -28,14 +28,15 @@ use crate::worker::WorkerHandle;
 const CATCH_UP_ROUND_COUNT: usize = 3;
 
 /// Returns the histories of `page_ids` in log `epoch`. They cover `range` as far as the archive
-/// retains it, and end at a recent received position of `worker`.
+/// retains it and memory allows. With `worker`, they end at its recent received position.
 pub(super) async fn reconstruct_pages(
     server: Arc<Server>,
-    worker: WorkerHandle,
+    worker: Option<WorkerHandle>,
     page_ids: Vec<PageId>,
     range: RangeInclusive<Position>,
     epoch: Epoch,
 ) -> Result<ReconstructedPages, TransferError> {
+    let min_end = *range.end();
     let (archive, range) = if server.config.archive.is_some() {
         let archive = open_archive(&server).await?;
         let (oldest, archived) = find_archive_range(&server, &archive).await?.into_inner();
@@ -63,29 +64,30 @@ pub(super) async fn reconstruct_pages(
         let reconstruction = reconstruct_shards(archive, &client, &shards, range, options).await?;
         let mut pages = reconstruction.read_selected_pages(shard_pages).await?;
         let subscription = client.subscribe_to_shards(end, shards);
-        let end = follow_log(subscription, end, &worker, &page_ids, &mut pages).await?;
+        let end = follow_log(subscription, end..=min_end, worker, &page_ids, &mut pages).await?;
         check_log_epoch(&client, epoch).await?;
         Ok(ReconstructedPages { end, pages: pages.into_histories() })
     })
     .await
 }
 
-/// Applies the log after `end` to `pages`, up to the received position of `worker`, and returns
-/// that position.
+/// Applies the log in `range` to `pages`, and then that up to the received position of `worker`.
+/// Returns its end.
 async fn follow_log(
     mut subscription: Subscription,
-    mut end: Position,
-    worker: &WorkerHandle,
+    range: RangeInclusive<Position>,
+    worker: Option<WorkerHandle>,
     page_ids: &[PageId],
     pages: &mut SelectedPages<'_>,
 ) -> Result<Position, TransferError> {
-    let (mut frame_end, mut entries) = (end, bytes::Bytes::new());
+    let ((mut frame_end, mut end), mut entries) = (range.into_inner(), bytes::Bytes::new());
     for round in 1..=CATCH_UP_ROUND_COUNT {
-        end = end.max(match round {
-            CATCH_UP_ROUND_COUNT => {
+        end = end.max(match (&worker, round) {
+            (None, _) => end,
+            (Some(worker), CATCH_UP_ROUND_COUNT) => {
                 worker.reserve_repair_end(page_ids.iter().copied().collect()).await
             }
-            _ => worker.get_received_position().await,
+            (Some(worker), _) => worker.get_received_position().await,
         });
         while !entries.is_empty() || frame_end < end {
             if entries.is_empty() {

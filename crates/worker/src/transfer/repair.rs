@@ -88,6 +88,9 @@ impl PageRepairer {
             return false;
         }
         let Some((page_id, position)) = state.store.poll_damaged_page() else { return false };
+        if self.archive_repairer.is_page_incomplete(page_id) {
+            return true;
+        }
         self.damaged_position = position;
         let shard = ShardId::for_page(page_id, state.config.shard_count);
         self.peers = shards.list_peers(shard, state.id).collect();

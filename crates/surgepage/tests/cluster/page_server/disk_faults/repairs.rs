@@ -107,6 +107,41 @@ async fn version_that_is_damaged_on_every_copy_is_repaired_from_the_archive_or_t
 }
 
 #[tokio::test]
+async fn repair_of_a_page_whose_history_exceeds_the_memory_limit_stays_within_it() {
+    let scenario = Scenario::start_with(1, LONG_HISTORY, |config| {
+        config.policy = "idle".to_owned();
+        config.page_servers[0].memory_limit = ByteSize::mib(96);
+    })
+    .await;
+    let mut batch = Vec::new();
+    encode_record(&mut batch, PAGE_ID, Operation::Image(&build_image(0))).unwrap();
+    let first = scenario.writer.append(batch).await.unwrap().end;
+    scenario.wait_for_status("the image is applied", |status| status.applied == first).await;
+    let mut versions = vec![(first, build_image(0))];
+    for version in 2..80 {
+        let (data, mut expected) = ([version; 4096], build_image(0));
+        expected[..data.len()].copy_from_slice(&data);
+        let batch = encode_write(PAGE_ID, 0, &data).repeat(256);
+        versions.push((scenario.writer.append(batch).await.unwrap().end, expected));
+    }
+    damage_version(&scenario, ServerId(0), 0).await;
+    scenario.cluster.start_and_wait().await;
+    // Each part of the history has its own download, so the timeout applies to each.
+    let mut previous_count = 0;
+    while read_own_copy(&scenario, first).await.is_none() {
+        previous_count = wait_until("the repair advances", async || {
+            let count = scenario.cluster.read_log(SERVER).matches("of a page's history").count();
+            (count > previous_count || read_own_copy(&scenario, first).await.is_some())
+                .then_some(count)
+        })
+        .await;
+    }
+    for (position, expected) in versions {
+        assert!(read_own_copy(&scenario, position).await.unwrap() == expected, "at {position}");
+    }
+}
+
+#[tokio::test]
 async fn repair_from_the_archive_includes_the_records_that_are_not_archived_yet() {
     let mut scenario = Scenario::start_with(1, SHORT_HISTORY, |config| {
         config.policy = "idle".to_owned();
