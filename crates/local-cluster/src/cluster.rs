@@ -18,6 +18,7 @@ use surgepage_protocol::control::Role;
 use surgepage_protocol::control::page_server::WorkerStatus;
 use surgepage_protocol::{NodeId, ServerId};
 
+use crate::limits::{ProcessLimit, ResourceUsage, UsageRecorder};
 use crate::process::{find_process, has_stopped_thread, spawn_process};
 use crate::readiness::check_readiness;
 use crate::{ClusterLayout, LocalClusterError, PortReservation, describe_io_error};
@@ -38,6 +39,7 @@ pub struct LocalCluster {
     cpus: BTreeMap<NodeId, Vec<usize>>,
     is_detached: bool,
     children: Mutex<BTreeMap<NodeId, Child>>,
+    usage_recorder: Mutex<UsageRecorder>,
 }
 
 impl LocalCluster {
@@ -89,6 +91,7 @@ impl LocalCluster {
             cpus: BTreeMap::new(),
             is_detached: false,
             children: Mutex::default(),
+            usage_recorder: Mutex::default(),
         })
     }
 
@@ -223,6 +226,10 @@ impl LocalCluster {
             .arg(self.get_config_path());
         command.stdout(open_log()?).stderr(open_log()?);
         let cpus = self.cpus.get(&node).map_or(&[][..], Vec::as_slice);
+        match ProcessLimit::find(&self.config, node) {
+            Some(limit) => self.lock_usage_recorder().limits.insert(node, limit),
+            None => self.lock_usage_recorder().limits.remove(&node),
+        };
         let child =
             spawn_process(command, &self.get_node_file(node, "pid"), cpus, self.is_detached)
                 .map_err(describe_io_error("run", &self.binary))?;
@@ -247,6 +254,10 @@ impl LocalCluster {
         while self.get_pid(node).is_some() {
             std::thread::sleep(POLL_INTERVAL);
         }
+        let recorder = &mut *self.lock_usage_recorder();
+        recorder
+            .usages
+            .extend(recorder.limits.remove(&node).and_then(|limit| limit.measure_disk(node)));
     }
 
     /// Ends every node with SIGKILL at the same moment, and blocks until all are gone.
@@ -255,6 +266,14 @@ impl LocalCluster {
         nodes.extend(self.lock_children().keys());
         nodes.iter().for_each(|node| self.send_signal(*node, Signal::KILL));
         nodes.iter().for_each(|node| self.kill(*node));
+    }
+
+    /// Kills the processes with a limit that this value has started. Returns their usage, and that
+    /// of the earlier ones that it has killed or stopped.
+    pub fn kill_and_list_usages(&self) -> Vec<ResourceUsage> {
+        let nodes = Vec::from_iter(self.lock_usage_recorder().limits.keys().copied());
+        nodes.into_iter().for_each(|node| self.kill(node));
+        self.lock_usage_recorder().usages.clone()
     }
 
     /// Freezes `node` with SIGSTOP, and blocks until the signal has taken effect.
@@ -394,9 +413,18 @@ impl LocalCluster {
 
     fn send_signal(&self, node: NodeId, signal: Signal) {
         if let Some(pid) = find_process(&self.get_node_file(node, "pid")) {
+            if [Signal::KILL, Signal::TERM].contains(&signal) {
+                let UsageRecorder { limits, usages } = &mut *self.lock_usage_recorder();
+                let pid = pid.as_raw_pid() as u32;
+                usages.extend(limits.get(&node).and_then(|limit| limit.measure_memory(node, pid)));
+            }
             // The process may have just ended.
             let _ = kill_process(pid, signal);
         }
+    }
+
+    fn lock_usage_recorder(&self) -> MutexGuard<'_, UsageRecorder> {
+        self.usage_recorder.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
     }
 
     fn lock_children(&self) -> MutexGuard<'_, BTreeMap<NodeId, Child>> {

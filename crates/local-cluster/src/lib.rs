@@ -6,6 +6,7 @@
 
 mod cluster;
 mod layout;
+mod limits;
 mod process;
 mod readiness;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 pub use cluster::LocalCluster;
 pub use layout::{ClusterLayout, PortReservation};
+pub use limits::{LimitedResource, ResourceUsage};
 pub use process::spawn_process;
 use surgepage_config::ConfigError;
 pub use surgepage_protocol::NodeId;
