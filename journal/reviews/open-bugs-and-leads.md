@@ -14,15 +14,12 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A shortened table | Nothing but the manifest records its length (../bugs/postgres/bug-import-accepts-shortened-file.md). | A refusal of every backup without a manifest. |
 | A damaged last write | Recycled segments have arbitrary old bytes. With several damaged blocks, the last 20 ms are affected. | A second sync for each commit, or zeroed segments. |
 | Abandoned sessions | Each segment's snapshot has every session's results and checksums, up to 6.2 MB. | A change of the snapshot's format. |
-| Unread replies of the archive reader | `read_requests` in page-server/src/archive_reads/mod.rs sets no backlog limit, and a page's permit ends when its reply is queued. | A `BacklogLimit`, and permits that last until the frame is sent. |
-| Its pipelined requests | The same loop spawns a task for each frame, faster than they run. | A count before the spawn, as a worker has. |
-| Its missing error frame | The caller of that loop only logs the error. | The worker's handling. |
 | Truncations in the archive's index | `write_run` in archive/src/page_index/build.rs holds about 230 bytes for each, and writes them as one root. A job reserves at most 64 MiB for a run of any level. | Sorted, paged entries by file. |
 | A host's cap | `find_cap` in log/src/annotations.rs returns the first matching name. | Charging every matching cap. |
 | The other known issues with a test | Their rows give it. | Unknown. |
 
-No fix was attempted for the archive reader, the index's truncations or the host's cap. The reader's three tests pass at a worker's endpoint,
-the cap's test passes without the host's cap, and at a limit of 128 MiB a log of page records peaked at 94 MiB, where one of truncations had 109 before the job and 203 after it.
+No fix was attempted for the index's truncations or the host's cap.
+The cap's test passes without the host's cap, and at a limit of 128 MiB a log of page records peaked at 94 MiB, where one of truncations had 109 before the job and 203 after it.
 
 ## Open bugs without a deterministic test
 
@@ -32,10 +29,7 @@ A model reproduced these on real processes. No fix was attempted.
 |---|---|---|
 | btrfs | It copies on write, and frees only wholly unreferenced extents (worker/src/store_io.rs, disk_space.rs). | `FS_NOCOW_FL` and smaller preallocation, or a refusal of new directories. |
 | Blocks above 8 KiB | Linux frees only whole blocks, and the budget omits free slots that are still allocated. | Counting those slots, or a refusal. |
-| Log tails of queued reads | A read clones the tail before it waits for a permit, and outlives its client (page-server/src/archive_reads/session.rs). | Taking the tail after the permit, and dropping expired reads. |
-| Old reads of small segments | Up to 64 downloads each get a thread, whose glibc arena keeps about 1.8 MB. | A limit on blocking threads or arenas. |
 | Thousands of writers | Their polls delay the probes, and each change of the route drops every connection (client/src/log_service.rs). | One leader watcher for each client. |
-| One load for each peer | worker/src/transfer/loader/sources.rs checks one peer, and loads its shards alone. | A new survey before each load. |
 | The old size of a sparse file | `scan_for_file_size` decodes every run since the snapshot, on every worker. | A cache of sizes, or an index of written stripes. |
 | The metadata copy | Only `compute_capacity` in log-server/src/disk.rs subtracts it from the quota. | The same quota in `allocate_file` and `exceeds_quota`. |
 

@@ -1,4 +1,4 @@
-"""Open bugs of a page server's archive reader and of its builder of the archive's index."""
+"""The limits of a page server's archive reader and of its builder of the archive's index."""
 
 import itertools
 import json
@@ -40,15 +40,13 @@ def read_peak_memory_mib(cluster: Cluster) -> int:
     return int(status.split("VmHWM:")[1].split()[0]) >> 10
 
 
-@known_issue
 def test_invalid_frame_gets_an_error_frame() -> None:
     with create_cluster() as cluster, wire.connect_to_archive_reader(cluster) as connection:
         connection.sendall(wire.HEADER.pack(0, 0, 1, wire.CONTROL_KIND, 0xFFFF))
         kind = wire.receive_frame_kind(connection)
-        check_promise(kind == wire.ERROR_KIND, f"a wrong checksum gets a reply of kind {kind}")
+        assert kind == wire.ERROR_KIND, f"a wrong checksum gets a reply of kind {kind}"
 
 
-@known_issue
 def test_unread_replies_stay_within_memory_limit() -> None:
     with create_cluster() as cluster, ExitStack() as connections:
         position = append_archived_page(cluster)
@@ -61,13 +59,11 @@ def test_unread_replies_stay_within_memory_limit() -> None:
             connection = connections.enter_context(wire.connect_to_archive_reader(cluster))
             connection.sendall(requests)
             answered_count += wire.receive_frame_kind(connection) == wire.PAGE_KIND
-            check_promise(
-                not poll_until(lambda: read_peak_memory_mib(cluster) > READER_LIMIT_MIB, 0.2),
-                f"{answered_count} paused clients raise the peak above {READER_LIMIT_MIB} MiB",
+            assert not poll_until(lambda: read_peak_memory_mib(cluster) > READER_LIMIT_MIB, 0.2), (
+                f"{answered_count} paused clients raise the peak above {READER_LIMIT_MIB} MiB"
             )
 
 
-@known_issue
 def test_pipelined_requests_stay_within_memory_limit() -> None:
     with create_cluster() as cluster, ExitStack() as stack:
         position = append_archived_page(cluster)
@@ -87,9 +83,8 @@ def test_pipelined_requests_stay_within_memory_limit() -> None:
             for connection in writable:
                 sent_bytes = connection.send(unsent[connection])
                 unsent[connection] = unsent[connection][sent_bytes:] or requests
-            check_promise(
-                read_peak_memory_mib(cluster) <= READER_LIMIT_MIB,
-                f"pipelined requests raise the peak above {READER_LIMIT_MIB} MiB",
+            assert read_peak_memory_mib(cluster) <= READER_LIMIT_MIB, (
+                f"pipelined requests raise the peak above {READER_LIMIT_MIB} MiB"
             )
 
 

@@ -7,6 +7,7 @@
 
 mod archive_reads;
 mod background_thread;
+mod client_connection;
 mod cluster;
 mod error;
 mod inspect;

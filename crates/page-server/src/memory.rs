@@ -163,11 +163,23 @@ impl MemoryGovernor {
 
     /// Measures how far each worker's unevictable memory can grow before indexing stops.
     pub fn measure_available_bytes(&self) -> u64 {
+        (self.limit_bytes.saturating_sub(self.measure_unevictable_bytes()) / self.worker_count)
+            .saturating_sub(MIN_FREE_BYTES)
+    }
+
+    /// Measures how large an unevictable cache, which now has `used_bytes`, may be. It leaves the
+    /// headroom, and the memory that [`make_room`] waits for.
+    pub fn measure_cache_limit(&self, used_bytes: u64) -> u64 {
+        let reserved_bytes = self.measure_unevictable_bytes()
+            + REQUESTED_BYTES.load(Relaxed)
+            + HEADROOM_BYTES * self.worker_count;
+        (self.limit_bytes + used_bytes).saturating_sub(reserved_bytes)
+    }
+
+    fn measure_unevictable_bytes(&self) -> u64 {
         // Further mapped pages are released before indexing stops, so they must refuse no batch.
         let resident_bytes = self.read_memory_sizes().map_or(0, |(bytes, _)| bytes + PROGRAM_BYTES);
-        let unevictable_bytes = resident_bytes.saturating_sub(TOTAL_EVICTABLE_BYTES.load(Relaxed));
-        (self.limit_bytes.saturating_sub(unevictable_bytes) / self.worker_count)
-            .saturating_sub(MIN_FREE_BYTES)
+        resident_bytes.saturating_sub(TOTAL_EVICTABLE_BYTES.load(Relaxed))
     }
 
     fn compute_limit(&mut self, unevictable_bytes: u64, now: Instant) -> u64 {
@@ -264,6 +276,10 @@ fn release_program_pages() {
 
 /// A freed heap block of at least this size returns to the kernel.
 pub(crate) const LARGE_BLOCK_BYTES: i32 = 3 << 19;
+
+/// The size of each runtime's blocking pool. A thread's heap keeps up to twice
+/// [`LARGE_BLOCK_BYTES`], which [`trim_heap`] does not return.
+pub(crate) const MAX_BLOCKING_THREADS: usize = 4;
 
 #[cfg(test)]
 mod tests {

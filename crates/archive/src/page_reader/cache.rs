@@ -1,5 +1,5 @@
-//! What a reader keeps of the archive. Every cached value is immutable, except for the listings.
-//! The absence or the damage of an object is never cached.
+//! What a reader keeps of the archive. Every cached value is immutable, except for the listings
+//! and the positions of a page. The absence or the damage of an object is never cached.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
+use surgepage_protocol::page_interval::PageContent;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -16,10 +17,15 @@ use crate::{ArchiveError, SegmentRange};
 /// The memory of a key, and of the cache's bookkeeping for it.
 const ITEM_BYTES: usize = 256;
 
+/// How many of a page's most recently computed versions a read can start from.
+const MAX_PAGE_VERSION_COUNT: usize = 4;
+
 /// A run or a snapshot is named by its id, and a block also by its pack's index and its offset.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) enum CacheKey {
     Page(PageId, Position),
+    /// The positions of a page's latest [`Self::Page`] keys.
+    PagePositions(PageId),
     Root(u64),
     Directory(u64, u32, u64),
     Entries(u64, u32, u64),
@@ -42,6 +48,7 @@ impl Weighter<(usize, CacheKey), Item> for ItemWeighter {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct ObjectCache {
     /// An archive shares them with its sources.
     items: Arc<Cache<(usize, CacheKey), Item, ItemWeighter>>,
@@ -79,6 +86,48 @@ impl ObjectCache {
         };
         let (value, _) = self.items.get_or_insert_async(&(self.depth, key), load_item).await?;
         Ok(value.downcast().expect("each kind of key has one type"))
+    }
+
+    pub fn find_value<T: Any + Send + Sync>(&self, key: CacheKey) -> Option<Arc<T>> {
+        let (value, _) = self.items.get(&(self.depth, key))?;
+        Some(value.downcast().expect("each kind of key has one type"))
+    }
+
+    /// Lets [`Self::find_page_version`] return the value of [`CacheKey::Page`] with these fields.
+    pub fn record_page_version(&self, page_id: PageId, position: Position) {
+        let key = CacheKey::PagePositions(page_id);
+        let previous = self.find_value::<Vec<Position>>(key.clone()).unwrap_or_default();
+        let previous = previous.iter().copied().filter(|previous| *previous != position);
+        let positions =
+            Vec::from_iter([position].into_iter().chain(previous).take(MAX_PAGE_VERSION_COUNT));
+        self.items.insert((self.depth, key), (Arc::new(positions), ITEM_BYTES as u64));
+    }
+
+    /// Returns the newest cached version of `page_id` in `range`, with its position.
+    pub fn find_page_version(
+        &self,
+        page_id: PageId,
+        range: SegmentRange,
+    ) -> Option<(Arc<PageContent>, Position)> {
+        let positions = self.find_value::<Vec<Position>>(CacheKey::PagePositions(page_id))?;
+        let is_cached = |position: &Position| {
+            self.items.contains_key(&(self.depth, CacheKey::Page(page_id, *position)))
+        };
+        let positions = positions.iter().copied().filter(|position| range.contains(*position));
+        let position = positions.filter(is_cached).max()?;
+        Some((self.find_value(CacheKey::Page(page_id, position))?, position))
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.items.weight()
+    }
+
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.items.capacity()
+    }
+
+    pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
+        self.items.set_capacity(capacity_bytes)
     }
 
     pub fn remove_value(&self, key: CacheKey) {

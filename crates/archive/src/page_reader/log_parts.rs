@@ -9,20 +9,16 @@ use tokio::time::Instant;
 
 use super::PageReader;
 use super::cache::CacheKey;
+use super::segments::IndexGap;
 use super::unindexed_log::UnindexedLog;
-use crate::log_download::visit_batches;
 use crate::page_index::{EntryList, Key, LogSorter, RunName, SortedEntries, SortedLog};
-use crate::shared_segments::Sharing;
-use crate::{ArchiveError, Batch, SEGMENT_BYTES, SegmentRange, StoredSegment};
+use crate::{ArchiveError, SegmentRange};
 
 /// A superseded run outlives this age of a listing.
 const MAX_RUN_LISTING_AGE: Duration = Duration::from_secs(5);
 
 /// After this long, a run that was unusable is tried again, since its object may be back.
 const UNUSABLE_RUN_RETRY_DELAY: Duration = Duration::from_secs(10);
-
-/// Smaller segments are loaded together.
-const MIN_GROUP_BYTES: u64 = SEGMENT_BYTES / 2;
 
 /// A run or consecutive segments.
 pub(crate) struct LogPart {
@@ -39,6 +35,9 @@ enum PartSource {
         listing_start: Position,
     },
 }
+
+/// A range of the log, and the run that holds it, if any does.
+pub(super) type RunCover = (SegmentRange, Option<RunName>);
 
 /// The contents of a [`LogPart`].
 pub(super) enum LoadedPart {
@@ -92,73 +91,62 @@ impl PageReader {
         range: SegmentRange,
         min_run_start: Position,
     ) -> Result<Vec<LogPart>, ArchiveError> {
-        let runs = self.list_usable_runs().await?;
-        let mut runs = runs.iter().filter(|run| run.range.start >= min_run_start).peekable();
-        let (mut parts, mut cursor) = (Vec::new(), range.start);
-        let mut push_part = |source, start: &mut Position, end: Position| {
-            let end = end.min(range.end);
-            parts.push(LogPart { source, window: SegmentRange { start: *start, end } });
-            *start = end;
-        };
-        while cursor < range.end {
-            let started_runs = std::iter::from_fn(|| runs.next_if(|run| run.range.start <= cursor));
-            if let Some(&run) = started_runs.max().filter(|run| run.range.end > cursor) {
-                push_part(PartSource::Run(run), &mut cursor, run.range.end);
+        let mut parts = Vec::new();
+        for (window, run) in self.cover_with_runs(range, min_run_start).await? {
+            if let Some(run) = run {
+                parts.push(LogPart { source: PartSource::Run(run), window });
                 continue;
             }
-            let gap_end = runs.peek().map_or(range.end, |run| run.range.start.min(range.end));
-            while cursor < gap_end {
-                let listing_start = cursor;
-                for &group in self.list_segment_groups(cursor, range.end).await?.iter() {
-                    if cursor < gap_end {
-                        let source = PartSource::Segments { range: group, listing_start };
-                        push_part(source, &mut cursor, group.end.min(gap_end));
-                    }
+            let mut gap = IndexGap { window, listing_start: window.start };
+            while gap.window.start < window.end {
+                for range in self.scanner.loader.list_groups(&mut gap, usize::MAX).await? {
+                    let source = PartSource::Segments { range, listing_start: gap.listing_start };
+                    let window = SegmentRange { end: range.end.min(window.end), ..gap.window };
+                    parts.push(LogPart { source, window });
+                    gap.window.start = window.end;
                 }
             }
         }
         Ok(parts)
     }
 
-    /// Returns at least one range of whole segments. They continue the log from `after`.
-    async fn list_segment_groups(
+    /// Divides `range` into the fewest runs and the gaps between them, in log order. It uses no run
+    /// that starts before `min_run_start`.
+    pub(super) async fn cover_with_runs(
         &self,
-        after: Position,
-        requested: Position,
-    ) -> Result<Arc<Vec<SegmentRange>>, ArchiveError> {
-        let list_groups = async {
-            let segments = self.archive.list_next_segments(after).await?;
-            if segments.is_empty() {
-                return Err(self.archive.explain_missing_log(after, requested).await);
-            }
-            Ok(group_segments(&segments))
-        };
-        let count_bytes = |groups: &Vec<_>| size_of_val(&groups[..]);
-        self.cache.load_value(CacheKey::Segments(after), list_groups, count_bytes).await
+        range: SegmentRange,
+        min_run_start: Position,
+    ) -> Result<Vec<RunCover>, ArchiveError> {
+        let runs = self.list_usable_runs().await?;
+        let mut runs = runs.iter().filter(|run| run.range.start >= min_run_start).peekable();
+        let (mut covers, mut start) = (Vec::<RunCover>::new(), range.start);
+        while start < range.end {
+            let started_runs = std::iter::from_fn(|| runs.next_if(|run| run.range.start <= start));
+            let run = started_runs.max().filter(|run| run.range.end > start).copied();
+            let next_start = runs.peek().map_or(range.end, |run| run.range.start);
+            let end = run.map_or(next_start, |run| run.range.end).min(range.end);
+            covers.push((SegmentRange { start, end }, run));
+            start = end;
+        }
+        Ok(covers)
+    }
+
+    pub(super) async fn load_root(&self, run: RunName) -> Result<Arc<SortedLog>, ArchiveError> {
+        let (key, read) = (CacheKey::Root(run.id), self.archive.read_root(run));
+        self.cache.load_value(key, read, SortedLog::get_memory_bytes).await
     }
 
     pub(super) async fn load_part(&self, part: &LogPart) -> Result<LoadedPart, ArchiveError> {
-        match part.source {
-            PartSource::Run(run) => {
-                let (key, read) = (CacheKey::Root(run.id), self.archive.read_root(run));
-                let root = self.cache.load_value(key, read, SortedLog::get_memory_bytes).await?;
-                Ok(LoadedPart::Sorted(root))
-            }
+        Ok(match part.source {
+            PartSource::Run(run) => LoadedPart::Sorted(self.load_root(run).await?),
             PartSource::Segments { range, listing_start } => {
-                let mut result = self.load_segments(range).await;
-                // The group's segments outside the window may have expired, or may be damaged.
-                if result.as_ref().is_err_and(|error| !error.is_outage()) {
-                    self.cache.remove_value(CacheKey::Segments(listing_start));
-                    result = self.load_segments(part.window).await;
-                }
-                Ok(LoadedPart::Unindexed(result?, part.window))
+                let gap = IndexGap { window: part.window, listing_start };
+                LoadedPart::Unindexed(
+                    self.scanner.loader.load_window(range, gap).await?,
+                    gap.window,
+                )
             }
-        }
-    }
-
-    async fn load_segments(&self, range: SegmentRange) -> Result<Arc<UnindexedLog>, ArchiveError> {
-        let (key, read) = (CacheKey::UnindexedLog(range), self.download_segments(range));
-        self.cache.load_value(key, read, UnindexedLog::get_memory_bytes).await
+        })
     }
 
     /// Returns the run of `part`, or else sorts its window.
@@ -171,16 +159,6 @@ impl PageReader {
                 Ok(sorter.finish(window.end).into())
             }
         }
-    }
-
-    async fn download_segments(&self, range: SegmentRange) -> Result<UnindexedLog, ArchiveError> {
-        let (_permit, mut batches) = (self.download_permits.acquire().await, Vec::new());
-        let push_batch = |batch: &Batch| {
-            batches.push(batch.clone());
-            Ok(())
-        };
-        visit_batches(&self.archive, range, SEGMENT_BYTES, Sharing::None, push_batch).await?;
-        UnindexedLog::new(self.get_format(), batches)
     }
 
     /// Returns the entries of `key` in `window` back to the last base, newest first, and whether
@@ -246,23 +224,4 @@ impl PageReader {
             );
         }
     }
-}
-
-/// Joins a chain of segments, which may overlap, into consecutive ranges.
-fn group_segments(segments: &[StoredSegment]) -> Vec<SegmentRange> {
-    let mut groups = Vec::<SegmentRange>::new();
-    for StoredSegment { range, .. } in segments {
-        match groups.last_mut() {
-            Some(last)
-                if last.end.bytes_since(last.start) < MIN_GROUP_BYTES || last.end == range.end =>
-            {
-                last.end = range.end
-            }
-            last => {
-                let start = last.map_or(range.start, |last| last.end);
-                groups.push(SegmentRange { start, end: range.end })
-            }
-        }
-    }
-    groups
 }

@@ -7,6 +7,8 @@
 mod cache;
 mod file_size;
 mod log_parts;
+mod log_scan;
+mod segments;
 mod snapshots;
 mod unindexed_log;
 
@@ -26,10 +28,14 @@ use tokio::time::Instant;
 use self::cache::{CacheKey, Listing, ObjectCache};
 use self::log_parts::LoadedPart;
 pub(crate) use self::log_parts::LogPart;
+use self::log_scan::{LogScanner, PageScan};
+use self::segments::{IndexGap, SegmentLoader};
 use self::snapshots::{ShardBase, SnapshotListing};
-use self::unindexed_log::UnindexedLog;
 use crate::page_index::{Entry, EntryList, Key, RunName, SortedLog};
 use crate::{Archive, ArchiveError, SegmentRange};
+
+/// How many steps of page reads send requests at once. A search of the runs has tens in flight.
+const MAX_SEARCHES_IN_FLIGHT: usize = 64;
 
 /// The resources of a [`PageReader`].
 #[derive(Clone)]
@@ -57,8 +63,9 @@ pub struct PageReader {
     unusable_runs: Mutex<BTreeMap<RunName, Instant>>,
     /// Whether the archive is a branch that has been detached since it was opened.
     is_detached: AtomicBool,
-    /// An archive shares them with its sources.
-    download_permits: Arc<Semaphore>,
+    scanner: Arc<LogScanner>,
+    /// A holder waits neither for `scanner` nor for `source`.
+    search_permits: Semaphore,
     source: OnceCell<Option<Box<PageReader>>>,
 }
 
@@ -126,11 +133,9 @@ struct PageChanges {
 }
 
 /// A part of the log that a page needs.
-enum PagePart<'a> {
+enum PagePart {
     Searched(PageChanges),
-    Unindexed(Arc<UnindexedLog>, SegmentRange),
-    /// Unindexed log that is downloaded only once the page has reached it.
-    Deferred(&'a LogPart),
+    Unindexed(IndexGap),
 }
 
 impl PageReader {
@@ -147,7 +152,16 @@ impl PageReader {
         cache: ObjectCache,
         download_permits: Arc<Semaphore>,
     ) -> Self {
+        let format = options.format.clone();
+        let loader = SegmentLoader {
+            archive: archive.clone(),
+            format,
+            cache: cache.clone(),
+            download_permits,
+        };
         Self {
+            scanner: LogScanner::new(loader, options.segments_in_flight),
+            search_permits: Semaphore::new(MAX_SEARCHES_IN_FLIGHT),
             cache,
             source: OnceCell::new(),
             archive,
@@ -156,7 +170,6 @@ impl PageReader {
             snapshots: Listing::default(),
             unusable_runs: Mutex::default(),
             is_detached: AtomicBool::default(),
-            download_permits,
         }
     }
 
@@ -165,10 +178,21 @@ impl PageReader {
         &self.archive
     }
 
+    /// Returns the memory that the cache occupies.
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.cache.get_used_bytes()
+    }
+
+    /// Replaces [`ReaderOptions::cache_bytes`], and evicts any excess.
+    pub fn set_cache_bytes(&self, cache_bytes: u64) {
+        self.cache.set_capacity_bytes(cache_bytes)
+    }
+
     /// Returns the reader of the archive's source, if it has one.
     async fn open_source(&self) -> Result<Option<&Self>, ArchiveError> {
         let create_reader = |source| {
-            let (cache, permits) = (self.cache.share_with_source(), self.download_permits.clone());
+            let (cache, permits) =
+                (self.cache.share_with_source(), self.scanner.loader.download_permits.clone());
             Box::new(Self::with_resources(source, self.options.clone(), cache, permits))
         };
         let open_source =
@@ -225,8 +249,12 @@ impl PageReader {
         page_id: PageId,
         position: Position,
     ) -> LocalBoxFuture<'_, Result<Arc<PageContent>, ArchiveError>> {
-        let compute_page =
-            self.retry_with_new_listing(async move || self.compute_page(page_id, position).await);
+        let compute_page = async move {
+            let compute_page = async || self.compute_page(page_id, position).await;
+            let content = Box::pin(self.retry_with_new_listing(compute_page)).await?;
+            self.cache.record_page_version(page_id, position);
+            Ok(content)
+        };
         self.cache
             .load_value(CacheKey::Page(page_id, position), compute_page, |_| PAGE_SIZE)
             .boxed_local()
@@ -245,7 +273,8 @@ impl PageReader {
         let (mut damaged_names, mut first_error) = (Vec::new(), None);
         loop {
             let read_page = async {
-                let select_base = self.select_bases(&shards, position, &damaged_names);
+                let select_base =
+                    self.run_search(|| self.select_bases(&shards, position, &damaged_names));
                 let (mut bases, _) = tokio::try_join!(select_base, self.list_usable_runs())?;
                 let base = bases.pop().expect("each shard has a base");
                 self.compute_page_from(&base, page_id, position).await.map(|result| (base, result))
@@ -272,49 +301,61 @@ impl PageReader {
         page_id: PageId,
         position: Position,
     ) -> Result<Result<PageContent, ArchiveError>, ArchiveError> {
-        let parts = self.list_parts(SegmentRange { start: base.start, end: position }).await?;
-        let read_base = self.read_base_page(base, page_id).map(defer_damage);
-        let (page_parts, base_page) =
-            tokio::try_join!(self.search_parts(&parts, page_id), read_base)?;
+        let range = SegmentRange { start: base.start, end: position };
+        let version = self.cache.find_page_version(page_id, range);
+        let log_start = version.as_ref().map_or(base.start, |(_, position)| *position);
+        let read_base = async {
+            match version {
+                Some((content, position)) => Ok((PageContent::clone(&content), position)),
+                None => self.read_base_page(base, page_id).await,
+            }
+        };
+        let search = self.run_search(|| self.search_parts(page_id, range, log_start));
+        let (page_parts, base_page) = tokio::try_join!(search, read_base.map(defer_damage))?;
         let ((mut content, start), damage) = match base_page {
             Ok(page) => (page, None),
             Err(error) => ((PageContent::Damaged, base.start), Some(error)),
         };
-        let loads = stream::iter(page_parts.into_iter().rev()).map(async |part| match part {
-            PagePart::Deferred(part) => self.search_part(part, page_id).await,
-            part => Ok(part),
-        });
-        let (mut loads, format) =
-            (loads.buffered(self.options.segments_in_flight), self.get_format());
-        while let Some(part) = loads.try_next().await? {
+        let format = self.get_format();
+        for part in page_parts.into_iter().rev() {
             match part {
                 PagePart::Searched(PageChanges { entries, removal, .. }) => {
                     apply_changes(format, (&mut content, start), entries.iter().rev(), removal)
                 }
-                PagePart::Unindexed(log, window) => {
-                    log.apply_changes(format, page_id, (&mut content, start), window)?
+                PagePart::Unindexed(gap) => {
+                    let scan = PageScan { page_id, content, content_position: start, gap };
+                    content = self.scanner.scan_page(scan).await?;
                 }
-                PagePart::Deferred(_) => unreachable!("search_part defers nothing"),
             }
         }
         Ok(check_overwritten(content, damage))
     }
 
-    /// Returns those of `parts` that the page depends on, newest first.
-    async fn search_parts<'a>(
+    /// Runs the future of `start_search` under one of `search_permits`. Until then it has no memory.
+    async fn run_search<Search: Future>(
         &self,
-        parts: &'a [LogPart],
+        start_search: impl FnOnce() -> Search,
+    ) -> Search::Output {
+        let _permit = self.search_permits.acquire().await;
+        Box::pin(start_search()).await
+    }
+
+    /// Returns the parts of `range` after `log_start` that the page depends on, newest first.
+    async fn search_parts(
+        &self,
         page_id: PageId,
-    ) -> Result<Vec<PagePart<'a>>, ArchiveError> {
-        let is_unindexed = |part: &&LogPart| part.count_unindexed_bytes() > 0;
-        // The result keeps its segments in memory while the base is read, perhaps from a source.
-        let defers_segments =
-            parts.iter().filter(is_unindexed).count() >= self.options.segments_in_flight;
-        let searches = stream::iter(parts.iter().rev()).map(async |part| {
-            match defers_segments && is_unindexed(&part) {
-                true => Ok(PagePart::Deferred(part)),
-                false => self.search_part(part, page_id).await,
-            }
+        range: SegmentRange,
+        log_start: Position,
+    ) -> Result<Vec<PagePart>, ArchiveError> {
+        let mut covers = self.cover_with_runs(range, Position(0)).await?;
+        covers.retain(|(range, _)| range.end > log_start);
+        let searches = stream::iter(covers.into_iter().rev()).map(async |(range, run)| {
+            let window = SegmentRange { start: range.start.max(log_start), ..range };
+            let Some(run) = run else {
+                return Ok(PagePart::Unindexed(IndexGap { window, listing_start: range.start }));
+            };
+            let log = self.load_root(run).await?;
+            self.find_changes(&log, page_id, window).await.map(PagePart::Searched)
         });
         let (mut searches, mut page_parts) =
             (searches.buffered(self.options.runs_in_flight), Vec::new());
@@ -324,19 +365,6 @@ impl PageReader {
             page_parts.push(part);
         }
         Ok(page_parts)
-    }
-
-    async fn search_part<'a>(
-        &self,
-        part: &LogPart,
-        page_id: PageId,
-    ) -> Result<PagePart<'a>, ArchiveError> {
-        Ok(match self.load_part(part).await? {
-            LoadedPart::Sorted(log) => {
-                PagePart::Searched(self.find_changes(&log, page_id, part.window).await?)
-            }
-            LoadedPart::Unindexed(log, window) => PagePart::Unindexed(log, window),
-        })
     }
 
     async fn find_changes(

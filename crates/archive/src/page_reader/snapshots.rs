@@ -134,6 +134,14 @@ impl PageReader {
             let content = source.read_archived_page(page_id, base.start).await?;
             return Ok((PageContent::clone(&content), base.start));
         }
+        self.run_search(|| self.read_snapshot_page(base, page_id)).await
+    }
+
+    async fn read_snapshot_page(
+        &self,
+        base: &ShardBase,
+        page_id: PageId,
+    ) -> Result<(PageContent, Position), ArchiveError> {
         let mut found = None;
         let select_block = |location, extent: &Extent| {
             found = found.or(extent.contains(page_id).then_some(location));

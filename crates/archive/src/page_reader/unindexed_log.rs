@@ -2,7 +2,6 @@
 //! its segments, and a reader applies each record without a copy.
 
 use surgepage_format::{FileId, PageId, Position, RecordFormat, RecordSink, Truncation, mix_bits};
-use surgepage_protocol::page_interval::PageContent;
 
 use crate::log_download::split_batch;
 use crate::{ArchiveError, Batch, SegmentRange};
@@ -18,8 +17,8 @@ pub(crate) struct UnindexedLog {
 }
 
 /// One change of a file.
-pub(super) enum FileChange<'a> {
-    Record { block: u32, payload_parts: &'a [&'a [u8]] },
+pub(super) enum FileChange {
+    Record { block: u32 },
     Truncation { block_count: u32 },
 }
 
@@ -56,12 +55,12 @@ struct FileFilter<Visit> {
 }
 
 impl<Visit: FnMut(Position, FileChange)> RecordSink for FileFilter<Visit> {
-    fn push_record(&mut self, page_id: PageId, position: Position, payload_parts: &[&[u8]]) {
+    fn push_record(&mut self, page_id: PageId, position: Position, _: &[&[u8]]) {
         if self.block.is_none_or(|block| block == page_id.block)
             && page_id.file == self.file
             && self.window.contains(position)
         {
-            (self.visit)(position, FileChange::Record { block: page_id.block, payload_parts });
+            (self.visit)(position, FileChange::Record { block: page_id.block });
         }
     }
 
@@ -73,7 +72,7 @@ impl<Visit: FnMut(Position, FileChange)> RecordSink for FileFilter<Visit> {
     }
 }
 
-fn overlaps_window(batch: &Batch, window: SegmentRange) -> bool {
+pub(super) fn overlaps_window(batch: &Batch, window: SegmentRange) -> bool {
     batch.start < window.end && batch.get_end() > window.start
 }
 
@@ -121,39 +120,28 @@ impl UnindexedLog {
         window: SegmentRange,
         visit: impl FnMut(Position, FileChange),
     ) -> Result<(), ArchiveError> {
+        let mut filter = FileFilter { file, block, window, visit };
+        (self.find_batches([hash_target(file, block)]).into_iter())
+            .filter(|batch| overlaps_window(batch, window))
+            .try_for_each(|batch| split_batch(format, batch, &mut filter))
+    }
+
+    /// Returns the batches that may change one of `page_ids`, in log order.
+    pub(super) fn select_batches(&self, page_ids: impl Iterator<Item = PageId>) -> Vec<&Batch> {
+        self.find_batches(page_ids.map(|page_id| hash_target(page_id.file, Some(page_id.block))))
+    }
+
+    /// Returns the batches that have one of `hashes` or a truncation, in log order.
+    fn find_batches(&self, hashes: impl IntoIterator<Item = u32>) -> Vec<&Batch> {
         let list_indexes = |hash| {
             let start = self.batch_indexes.partition_point(|entry| entry.0 < hash);
             let entries = self.batch_indexes[start..].iter();
             entries.take_while(move |entry| entry.0 == hash).map(|entry| entry.1 as usize)
         };
-        let hashes = [hash_target(file, block), TRUNCATION_HASH];
-        let mut indexes = Vec::from_iter(hashes.into_iter().flat_map(list_indexes));
+        let hashes = hashes.into_iter().chain([TRUNCATION_HASH]);
+        let mut indexes = Vec::from_iter(hashes.flat_map(list_indexes));
         indexes.sort_unstable();
         indexes.dedup();
-        let mut filter = FileFilter { file, block, window, visit };
-        (indexes.into_iter().map(|index| &self.batches[index]))
-            .filter(|batch| overlaps_window(batch, window))
-            .try_for_each(|batch| split_batch(format, batch, &mut filter))
-    }
-
-    /// Advances a page, which has `content` at `start`, by its changes in `window`.
-    pub(super) fn apply_changes(
-        &self,
-        format: &dyn RecordFormat,
-        page_id: PageId,
-        (content, mut start): (&mut PageContent, Position),
-        window: SegmentRange,
-    ) -> Result<(), ArchiveError> {
-        let apply_change = |position, change: FileChange| match change {
-            _ if position <= start => {}
-            FileChange::Record { payload_parts, .. } => {
-                content.apply_record(format, page_id, position, &payload_parts.concat())
-            }
-            FileChange::Truncation { block_count } if page_id.block >= block_count => {
-                (*content, start) = (PageContent::Absent, position)
-            }
-            FileChange::Truncation { .. } => {}
-        };
-        self.visit_changes(format, (page_id.file, Some(page_id.block)), window, apply_change)
+        indexes.into_iter().map(|index| &self.batches[index]).collect()
     }
 }

@@ -10,6 +10,7 @@ mod fixture;
 mod interrupted_commands;
 mod lineage;
 mod log;
+mod log_scan;
 mod long_lived_reader;
 mod missing_objects;
 mod mock_store;

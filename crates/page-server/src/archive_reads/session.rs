@@ -2,44 +2,24 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
-use surgepage_archive::{
-    Archive, ArchiveError, PageReader, ReaderOptions, SEGMENT_BYTES, SortedLog,
-};
+use surgepage_archive::{Archive, ArchiveError, PageReader, ReaderOptions};
 use surgepage_format::Position;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::lineage::{ANY_EPOCH, Lineage};
 use surgepage_protocol::shard::ShardSet;
 use surgepage_protocol::{Epoch, ServiceError};
-use tokio::sync::Mutex;
-use tokio::task::spawn_local;
 use tokio::time::Instant;
 
-use super::log_tail::LogTail;
+use super::log_tail::{LogTail, TailLimit, TailMemory, TailParts};
 use super::{Service, list_shards};
-use crate::memory::make_room;
 use crate::transfer::TransferError;
-
-/// The caches take this part of the stores' memory, within [`CACHE_BYTES_RANGE`].
-const STORE_BYTES_PER_CACHE_BYTE: u64 = 4;
-const CACHE_BYTES_RANGE: (u64, u64) = (8 << 20, 2 << 30);
-
-/// The first reads can fill this much of the caches faster than the page caches shrink by themselves.
-const MAX_SUDDEN_BYTES: u64 = 32 << 20;
 
 const RUNS_IN_FLIGHT: usize = 64;
 
-/// One segment is downloaded at a time for each of these bytes of the caches.
-const CACHE_BYTES_PER_SEGMENT: u64 = 3 * SEGMENT_BYTES;
-const MAX_SEGMENTS_IN_FLIGHT: u64 = 4;
-
-/// How often the page caches are shrunk again while reads continue. They grow back more slowly.
-const MEMORY_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
-
 /// How old the archived end may be when a read is past it.
-const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
+const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
 
 pub(super) struct Session {
     pub reader: PageReader,
@@ -47,17 +27,18 @@ pub(super) struct Session {
     /// The leader of `lineage` has verified the archive up to here.
     archived: Cell<Position>,
     status_time: Cell<Instant>,
-    tail: Mutex<Option<LogTail>>,
+    tail: RefCell<Option<Rc<LogTail>>>,
     /// Whether the archive may have been replaced.
     has_failed: Cell<bool>,
 }
 
-/// What a read at `position` needs.
-pub(super) struct ReadView {
-    pub session: Rc<Session>,
+/// The state of the log that a request asks for.
+#[derive(Clone, Copy)]
+pub(super) struct ReadTarget {
     pub position: Position,
-    /// The log after the archive's, if `position` is there.
-    pub tail: Vec<Arc<SortedLog>>,
+    pub history_key: Epoch,
+    /// How long to wait for `position`, at most the cluster's `position_wait_timeout`.
+    pub wait_timeout: Duration,
 }
 
 impl Session {
@@ -73,13 +54,28 @@ impl Session {
                 || self.status_time.get().elapsed() < MAX_STATUS_AGE)
     }
 
+    /// Returns the log of `shards` from an archived position to `position`, if it has been read.
+    fn find_tail(&self, position: Position, shards: &ShardSet) -> Option<TailParts> {
+        if position <= self.archived.get() {
+            return Some(TailParts::default());
+        }
+        self.tail.borrow().as_ref()?.find_parts(position, shards)
+    }
+
+    /// Shrinks the tail towards `max_bytes`, as far as it is archived.
+    pub fn drop_excess_tail(&self, memory: &TailMemory, max_bytes: u64) {
+        if let Some(tail) = &*self.tail.borrow() {
+            tail.drop_archived_parts(self.archived.get(), memory, max_bytes);
+        }
+    }
+
     pub async fn convert_error(&self, error: ArchiveError, requested: Position) -> ServiceError {
         if let ArchiveError::Expired { .. } | ArchiveError::NoSnapshot { .. } = error {
             return match self.reader.find_oldest_position(requested).await {
                 Ok(oldest_readable) => ServiceError::TooOld { requested, oldest_readable },
                 Err(error) => {
                     // A new leader reports an early archived end, where the tail may have started.
-                    self.tail.lock().await.take();
+                    self.tail.take();
                     ServiceError::unavailable(error)
                 }
             };
@@ -93,99 +89,109 @@ impl Session {
 }
 
 impl Service {
-    fn get_cache_bytes(&self) -> u64 {
-        let store_bytes = self.server.memory.store_bytes * self.server.workers.len() as u64;
-        (store_bytes / STORE_BYTES_PER_CACHE_BYTE).clamp(CACHE_BYTES_RANGE.0, CACHE_BYTES_RANGE.1)
-    }
-
-    fn count_segments_in_flight(&self) -> u64 {
-        (self.get_cache_bytes() / CACHE_BYTES_PER_SEGMENT).clamp(1, MAX_SEGMENTS_IN_FLIGHT)
-    }
-
-    /// Shrinks the page caches while a read's first requests are in flight.
-    fn request_memory(&self) {
-        if self
-            .memory_request_time
-            .get()
-            .is_none_or(|time| time.elapsed() >= MEMORY_REQUEST_INTERVAL)
-        {
-            self.memory_request_time.set(Some(Instant::now()));
-            // A segment is in memory twice while it is decompressed.
-            let byte_count = self.get_cache_bytes().min(MAX_SUDDEN_BYTES)
-                + self.count_segments_in_flight() * 2 * SEGMENT_BYTES;
-            let server = self.server.clone();
-            spawn_local(async move { make_room(&server.own_config, byte_count).await });
-        }
-    }
-
-    /// Prepares a read of `shards` at `position` of the log that has `history_key`.
-    pub(super) async fn open_view(
+    /// Returns a session that can read `shards` at `target`.
+    pub(super) async fn wait_for_position(
         &self,
-        position: Position,
-        history_key: Epoch,
-        wait_timeout: Duration,
+        ReadTarget { position, history_key, wait_timeout }: ReadTarget,
         shards: &ShardSet,
-    ) -> Result<ReadView, ServiceError> {
-        self.request_memory();
-        let wait_timeout = wait_timeout.min(self.server.config.position_wait_timeout);
-        let session =
-            self.get_session(position, history_key).await.map_err(ServiceError::unavailable)?;
-        if !session.includes_history(history_key) {
-            let reason = format!("the log is not in epoch or history {history_key}");
-            return Err(ServiceError::unavailable(reason));
-        }
-        let archived = session.archived.get();
-        if position <= archived {
-            return Ok(ReadView { session, position, tail: Vec::new() });
-        }
-        let deadline = Instant::now() + wait_timeout;
+    ) -> Result<Rc<Session>, ServiceError> {
+        self.last_read_time.set(Instant::now());
+        self.budget.request_memory(&self.server);
+        let (wait_timeout, mut deadline) =
+            (wait_timeout.min(self.server.config.position_wait_timeout), None);
+        let mut reached_limit = None;
         loop {
-            // Reads of earlier positions get the lock between two frames.
-            let mut guard = session.tail.lock().await;
-            guard.take_if(|tail| !tail.can_continue(archived, shards));
-            let tail = guard.get_or_insert_with(|| {
-                let map = self.server.cluster.shard_map.borrow().clone();
-                let mut own_shards =
-                    list_shards(&map, |copy| copy.server == self.server.own_config.id);
-                own_shards.0.extend(&shards.0);
-                let history_key = session.lineage.borrow().get_history_key();
-                LogTail::start(&self.client, archived, own_shards, history_key)
-            });
-            if tail.get_end() >= position {
-                let tail = tail.list_parts();
-                drop(guard);
-                return Ok(ReadView { session, position, tail });
+            let session = self.get_session(position, history_key).await?;
+            if !session.includes_history(history_key) {
+                let reason = format!("the log is not in epoch or history {history_key}");
+                return Err(ServiceError::unavailable(reason));
+            } else if session.find_tail(position, shards).is_some() {
+                return Ok(session);
             }
-            let max_bytes = self.get_cache_bytes() as usize / 2;
-            match tail.read_frames(position, session.archived.get(), max_bytes).await {
-                Ok(true) if Instant::now() >= deadline && tail.get_end() < position => {
-                    return Err(ServiceError::NotYetReceived {
-                        requested: position,
-                        received: tail.get_end(),
-                    });
+            let (archived, max_bytes) = (session.archived.get(), self.budget.get_tail_bytes());
+            let tail = self.open_tail(&session, shards);
+            let is_due = Instant::now() >= *deadline.get_or_insert(Instant::now() + wait_timeout);
+            match reached_limit.filter(|_| is_due) {
+                Some(TailLimit::SavedEnd) => {
+                    let received = tail.get_end();
+                    return Err(ServiceError::NotYetReceived { requested: position, received });
                 }
-                Ok(_) => {}
-                Err(error) => {
-                    guard.take();
-                    return Err(error);
+                Some(TailLimit::Memory) => {
+                    return Err(ServiceError::unavailable(format!(
+                        "the log after position {archived} is not archived, and exceeds {max_bytes} bytes"
+                    )));
                 }
+                None => {}
             }
+            let step = tail.advance(position, archived, (&self.tail_memory, max_bytes));
+            reached_limit = Box::pin(step).await?;
         }
     }
 
+    /// Returns the log of `shards` from an archived position to `target`. `session` must be from
+    /// [`Self::wait_for_position`] for `target`, and may be replaced.
+    pub(super) async fn get_tail(
+        &self,
+        session: &mut Rc<Session>,
+        target: ReadTarget,
+        shards: &ShardSet,
+    ) -> Result<TailParts, ServiceError> {
+        loop {
+            if let Some(tail) = session.find_tail(target.position, shards) {
+                return Ok(tail);
+            }
+            *session = Box::pin(self.wait_for_position(target, shards)).await?;
+        }
+    }
+
+    /// Returns the tail of `session`, or replaces one that cannot continue for `shards`.
+    fn open_tail(&self, session: &Session, shards: &ShardSet) -> Rc<LogTail> {
+        let (current, archived) = (&mut *session.tail.borrow_mut(), session.archived.get());
+        if let Some(tail) = current.as_ref().filter(|tail| tail.can_continue(archived, shards)) {
+            return tail.clone();
+        }
+        let map = self.server.cluster.shard_map.borrow().clone();
+        let mut tail_shards = list_shards(&map, |copy| copy.server == self.server.own_config.id);
+        tail_shards.0.extend(&shards.0);
+        // Reads of different foreign shards must not replace each other's tail for ever.
+        tail_shards.0.extend(current.iter().flat_map(|tail| &tail.shards.0));
+        let history_key = session.lineage.borrow().get_history_key();
+        current
+            .insert(LogTail::start(&self.client, archived, tail_shards, history_key).into())
+            .clone()
+    }
+
+    /// Concurrent callers share one update of the session, and its failure.
     async fn get_session(
         &self,
         position: Position,
         history_key: Epoch,
-    ) -> Result<Rc<Session>, TransferError> {
-        let mut current = self.session.lock().await;
-        if let Some(session) =
-            current.as_ref().filter(|session| session.is_current_for(position, history_key))
-        {
-            return Ok(session.clone());
+    ) -> Result<Rc<Session>, ServiceError> {
+        let find_session = || {
+            self.session
+                .borrow()
+                .clone()
+                .filter(|session| session.is_current_for(position, history_key))
+        };
+        if let Some(session) = find_session() {
+            return Ok(session);
         }
-        let previous = current.clone();
-        drop(current);
+        let start_time = Instant::now();
+        let mut last_failure = self.session_update.lock().await;
+        if let Some(session) = find_session() {
+            return Ok(session);
+        } else if let Some((_, error)) =
+            last_failure.as_ref().filter(|(time, _)| *time > start_time)
+        {
+            return Err(error.clone());
+        }
+        let result =
+            Box::pin(self.update_session(history_key)).await.map_err(ServiceError::unavailable);
+        result.inspect_err(|error| *last_failure = Some((Instant::now(), error.clone())))
+    }
+
+    async fn update_session(&self, history_key: Epoch) -> Result<Rc<Session>, TransferError> {
+        let previous = self.session.borrow().clone();
         let open_archive = async {
             match previous.as_ref().filter(|session| !session.has_failed.get()) {
                 Some(session) => Ok(session.reader.get_archive().clone()),
@@ -211,7 +217,7 @@ impl Service {
         if lineage.get_newest_origin().is_none_or(|origin| origin.term != status.term) {
             return Err(ServiceError::unavailable("the log's leader has changed").into());
         }
-        current = self.session.lock().await;
+        let mut current = self.session.borrow_mut();
         let is_same_history = |session: &Rc<Session>| {
             session.reader.get_archive().get_id() == archive.get_id()
                 && session.lineage.borrow().get_history_key() == lineage.get_history_key()
@@ -230,16 +236,16 @@ impl Service {
     fn create_session(&self, archive: Archive) -> Session {
         let options = ReaderOptions {
             format: self.server.format.clone(),
-            cache_bytes: self.get_cache_bytes(),
+            cache_bytes: self.budget.get_cache_bytes(),
             runs_in_flight: RUNS_IN_FLIGHT,
-            segments_in_flight: self.count_segments_in_flight() as usize,
+            segments_in_flight: self.budget.segments_in_flight as usize,
         };
         Session {
             reader: PageReader::new(archive, options),
             lineage: RefCell::default(),
             archived: self.server.config.start_position.into(),
             status_time: Instant::now().into(),
-            tail: Mutex::default(),
+            tail: RefCell::default(),
             has_failed: false.into(),
         }
     }

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::TransferError;
 use super::reconstruction::build_reconstruct_options;
-use crate::memory::make_room;
+use crate::memory::{MAX_BLOCKING_THREADS, make_room};
 use crate::server::Server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -150,7 +150,9 @@ pub(super) async fn run_on_new_thread<T: Send + 'static>(
                 () = sender.closed() => Err(TransferError::Cancelled),
             }
         };
-        let runtime = Builder::new_current_thread().enable_all().build();
+        let runtime = (Builder::new_current_thread().enable_all())
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
+            .build();
         let result = runtime.map(|runtime| runtime.block_on(run_until_cancelled));
         drop(sender.send(result));
     })?;

@@ -2,6 +2,7 @@
 //!
 //! Most clusters have no archive, so a rebuild or a repair can only come from the other copy.
 
+mod archive_reader;
 mod compression;
 mod custom_format;
 mod disk_faults;
