@@ -158,6 +158,8 @@ pub struct SnapshotWriter {
     /// When the writer last checked that retention cannot have deleted its packs.
     renewed_at: SystemTime,
     pack: Vec<u8>,
+    /// The buffer for the body of a block.
+    body: Vec<u8>,
     pack_index: u32,
     page_count: usize,
     /// Whether each object is read and compared after its upload.
@@ -176,6 +178,7 @@ impl SnapshotWriter {
             manifest: Manifest { is_verified: true, ..Manifest::default() },
             renewed_at: SystemTime::now(),
             pack: Vec::new(),
+            body: Vec::new(),
             pack_index: 0,
             page_count: 0,
             reads_back: false,
@@ -198,13 +201,14 @@ impl SnapshotWriter {
             self.pack.reserve_exact(
                 ((PACK_PAGES + 2 * MAX_BLOCK_PAGES) * PAGE_SIZE).saturating_sub(offset),
             );
-            let (path, mut body) = (build_pack_path(self.id, self.pack_index), Vec::new());
-            encode_block(&mut body, shard, position, block_pages);
+            let path = build_pack_path(self.id, self.pack_index);
+            self.body.clear();
+            encode_block(&mut self.body, shard, position, block_pages);
             let envelope = self.archive.get_envelope(&path);
             if self.may_compress().await? {
-                envelope.append_compressed(&mut self.pack, &body, &path);
+                envelope.append_compressed(&mut self.pack, &self.body, &path);
             } else {
-                envelope.append_plain(&mut self.pack, &body, &path);
+                envelope.append_plain(&mut self.pack, &self.body, &path);
             }
             let (bytes, extents) =
                 (offset as u64..self.pack.len() as u64, list_extents(block_pages));
@@ -306,9 +310,12 @@ impl SnapshotWriter {
         self.renew_packs()?;
         let path = build_pack_path(self.id, self.pack_index);
         self.pack_index += 1;
-        let pack = std::mem::take(&mut self.pack);
+        let pack = Bytes::from(std::mem::take(&mut self.pack));
         let checksum = self.reads_back.then(|| compute_checksum(&pack));
-        self.archive.backend.put(&path, pack, PutMode::Overwrite).await?;
+        self.archive.backend.put(&path, pack.clone(), PutMode::Overwrite).await?;
+        // A new buffer would take a page fault for every 4 KiB.
+        self.pack = pack.try_into_mut().map_or_else(|_| Vec::new(), Vec::from);
+        self.pack.clear();
         let Some(checksum) = checksum else { return Ok(()) };
         match self.archive.backend.get(&path, None).await {
             Ok(stored) if compute_checksum(&stored) == checksum => Ok(()),

@@ -1,5 +1,5 @@
-//! What a surgepage node needs from its machine: direct disk I/O, a data directory, and its own
-//! resource use.
+//! What a surgepage node needs from its machine: direct disk I/O, a data directory, background
+//! threads, and its own resource use.
 //!
 //! A [`Disk`] is one thread's queue of asynchronous operations on [`DiskFile`]s. Its owner calls
 //! [`Disk::push_request`] any number of times, then [`Disk::submit_requests`] once, and collects
@@ -8,6 +8,7 @@
 
 mod affinity;
 mod backend;
+mod background;
 mod descriptors;
 mod directory;
 mod file;
@@ -24,6 +25,10 @@ mod window;
 
 pub use affinity::{find_interrupt_cpu_index, pin_thread, unpin_thread};
 pub use backend::Engine;
+pub use background::{
+    is_background_work_runnable, run_blocking_work, set_lowest_priority, spawn_background_thread,
+    yield_if_background,
+};
 pub use descriptors::wait_for_descriptor;
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
 pub use file::{DiskFile, OpenFailure, Operation, is_memory_backed};

@@ -24,7 +24,7 @@ pub fn get_thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
-fn read_clock(clock: ClockId) -> Duration {
+pub(crate) fn read_clock(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }
 

@@ -121,7 +121,7 @@ async fn serve_until_signal(
         transfer::verify_migrated_stores(&server).await?;
         // A snapshot of a foreign store would put its pages in the archive.
         for worker in &server.workers {
-            spawn_local(transfer::write_due_snapshots(server.clone(), worker.clone()));
+            transfer::start_snapshots(server.clone(), worker.clone())?;
         }
         Ok(())
     };

@@ -37,7 +37,7 @@ pub use host::{DiskSpace, Host, ReplySink, UncheckedReply};
 pub use log_state::recover_lineage;
 pub use output::{
     Call, CallError, CallId, CallReply, IntervalId, LogCommand, Output, PageHistories,
-    ReconstructedPages, SnapshotPages, SourceId, SubscriptionId,
+    ReconstructedPages, SnapshotPace, SnapshotPages, SourceId, SubscriptionId,
 };
 pub use reads::ClientId;
 pub use store_io::DiskFailure;

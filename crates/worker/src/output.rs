@@ -177,6 +177,21 @@ pub struct SnapshotPages {
     pub pages: Vec<(PageId, Option<Box<Page>>)>,
 }
 
+/// What decides when a snapshot reads its next pages.
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotPace {
+    /// The worker's received position.
+    pub received: Position,
+    /// Whether replay is keeping up, so that a snapshot may share the disk and the core.
+    pub can_run: bool,
+    /// Whether the log takes so much of the core that a snapshot should wait until it is overdue.
+    pub is_in_burst: bool,
+    /// Whether `pause-snapshots` is in force. `can_run` is then false.
+    pub is_paused_by_override: bool,
+    /// The pause for each page that keeps a snapshot within its share of the core.
+    pub pause_per_page: std::time::Duration,
+}
+
 type ResultSlot = Rc<Cell<Option<Result<CallReply, CallError>>>>;
 
 /// A call whose reply has the type `T`. Dropping it discards the reply.

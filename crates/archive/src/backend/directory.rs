@@ -129,7 +129,9 @@ pub fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
     fadvise(file, 0, None, Advice::Random)?;
     let mut bytes = vec![0; (range.end - range.start) as usize];
     let mut chunks = bytes.chunks_mut(CHUNK_BYTES).zip(range.step_by(CHUNK_BYTES));
-    chunks.try_for_each(|(chunk, offset)| file.read_exact_at(chunk, offset))?;
+    chunks.try_for_each(|(chunk, offset)| {
+        file.read_exact_at(chunk, offset).inspect(|()| surgepage_disk::yield_if_background())
+    })?;
     Ok(bytes)
 }
 

@@ -437,5 +437,6 @@ async fn list_entries(
 async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, ArchiveError> + Send + 'static,
 ) -> Result<T, ArchiveError> {
+    let work = || surgepage_disk::run_blocking_work(work);
     tokio::task::spawn_blocking(work).await.map_err(object_store::Error::from)?
 }

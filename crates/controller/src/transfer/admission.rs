@@ -13,6 +13,9 @@ const MAX_USAGE: f64 = 0.8;
 /// A log that takes less of the core defers nothing, whatever reads take. A new copy adds no reads.
 const MIN_LOG_SHARE: f64 = 0.15;
 
+/// A core that is busier than this with such a log is in a burst.
+const MIN_BURST_USAGE: f64 = 0.6;
+
 /// Replay that is behind for more of the time has no capacity to spare.
 const MAX_BEHIND_FRACTION: f64 = 0.2;
 
@@ -81,6 +84,12 @@ impl ShardAdmission {
     pub fn is_load_urgent(&self) -> bool {
         self.is_repair_in_overload
             || self.totals.elapsed_time >= self.complete_time + DEFERRAL_TIMEOUT
+    }
+
+    /// Returns whether the log keeps the core busy, so that work which can wait for hours should.
+    pub fn is_in_burst(&self) -> bool {
+        self.core_usage.get_ratio() > Some(MIN_BURST_USAGE)
+            && self.log_share.get_ratio() >= Some(MIN_LOG_SHARE)
     }
 
     /// Returns how many shards fit beside the worker's `shard_count`, or the resource that has room
@@ -158,6 +167,17 @@ mod tests {
         let mut admission = ShardAdmission { is_repair_in_overload: true, ..Default::default() };
         add_load(&mut admission, [0.25, 0.75, 0.0], 0.1, 0.95);
         assert_eq!(admission.count_admissible_shards(1000), Ok(usize::MAX));
+    }
+
+    #[test]
+    fn burst_needs_both_a_busy_core_and_a_fast_log() {
+        let mut admission = ShardAdmission::default();
+        for (shares, is_in_burst) in
+            [([0.35, 0.4, 0.0], true), ([0.9, 0.1, 0.0], false), ([0.1, 0.4, 0.0], false)]
+        {
+            add_load(&mut admission, shares, 0.1, 0.5);
+            assert_eq!(admission.is_in_burst(), is_in_burst, "{shares:?}");
+        }
     }
 
     #[test]

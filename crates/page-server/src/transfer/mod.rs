@@ -1,6 +1,6 @@
 //! A page server's traffic with other page servers and with the archive.
 //!
-//! These tasks run on the main thread, so the workers spend time only on their stores.
+//! These tasks run on the main thread or on background threads, so the workers spend time only on their stores.
 
 mod archive_access;
 mod calls;
@@ -25,7 +25,7 @@ pub(crate) use migrated_store::{
 };
 pub(crate) use page_index::start_indexer;
 pub(crate) use shard_log::write_due_chunks;
-pub(crate) use snapshot::write_due_snapshots;
+pub(crate) use snapshot::start_snapshots;
 pub(crate) use source_copy::{follow_source, should_defer_loading};
 use surgepage_archive::ArchiveError;
 use surgepage_client::ClientError;

@@ -51,7 +51,7 @@ pub(crate) async fn write_due_chunks(server: Arc<Server>) {
 
 /// Writes `chunk`, and the earlier chunk for which this server is the standby.
 async fn write_chunks(server: &Server, chunk: u64, chunk_bytes: u64) -> Result<(), TransferError> {
-    while !server.workers[0].can_run_snapshot().await {
+    while !server.workers[0].get_snapshot_pace().await.can_run {
         sleep(CHECK_INTERVAL).await;
     }
     let archive = open_archive(server).await?;

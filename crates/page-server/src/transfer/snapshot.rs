@@ -2,7 +2,8 @@
 //!
 //! A snapshot only shortens a rebuild, since the archived log holds every record. So it is due only
 //! once the log since the last one is as large as the database, and it yields to all other work
-//! until it is overdue. Retention needs it, so a lasting overload must not postpone it.
+//! until it is overdue. That takes longer than a rated burst. Retention needs the snapshot, so a
+//! lasting overload must not postpone it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,13 +15,15 @@ use surgepage_protocol::WorkerId;
 use surgepage_protocol::page_listing::PageListing;
 use surgepage_protocol::shard::{ShardId, ShardMap, ShardSet};
 use surgepage_worker::SnapshotPages;
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use super::TransferError;
 use super::archive_access::{
-    check_log_epoch, is_large_cluster, open_archive, report_result, report_stall,
+    check_log_epoch, find_verified_end, is_large_cluster, report_result, report_stall,
     wait_until_archived,
 };
+use crate::background_thread::spawn_background_thread;
 use crate::server::Server;
 use crate::worker::WorkerHandle;
 
@@ -63,6 +66,7 @@ struct DueShard {
 struct Snapshotter {
     server: Arc<Server>,
     worker: WorkerHandle,
+    main_runtime: Handle,
     min_distance_bytes: u64,
     check_interval: Duration,
     lookup_interval: Duration,
@@ -85,8 +89,18 @@ struct Snapshotter {
     verified_shards: BTreeSet<ShardId>,
 }
 
-pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandle) {
-    let Some(config) = &server.config.archive else { return };
+/// Starts the thread for the snapshots of `worker`. Each worker has one, so that the least CPU time
+/// of snapshots grows with the log that a server can take. The main thread calls it.
+pub(crate) fn start_snapshots(server: Arc<Server>, worker: WorkerHandle) -> std::io::Result<()> {
+    if server.config.archive.is_none() {
+        return Ok(());
+    }
+    let (name, main_runtime) = (format!("snapshots-{}", worker.id.index), Handle::current());
+    spawn_background_thread(&name, async || write_due_snapshots(server, worker, main_runtime).await)
+}
+
+async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandle, main_runtime: Handle) {
+    let config = server.config.archive.as_ref().expect("the cluster has an archive");
     let min_distance_bytes = config.min_snapshot_distance.as_u64().max(1);
     let check_interval = IDENTITY_CHECK_INTERVAL.min(config.retention / MIN_CHECKS_PER_RETENTION);
     let lookup_interval = MAX_LOOKUP_INTERVAL.min(config.retention / LOOKUPS_PER_RETENTION);
@@ -94,6 +108,7 @@ pub(crate) async fn write_due_snapshots(server: Arc<Server>, worker: WorkerHandl
     let mut snapshotter = Snapshotter {
         server,
         worker,
+        main_runtime,
         min_distance_bytes,
         check_interval,
         lookup_interval,
@@ -146,12 +161,28 @@ impl Snapshotter {
             return Ok(());
         }
         // An earlier process or another copy may have written newer snapshots.
-        let archive = open_archive(&self.server).await?;
+        let archive = self.open_archive().await?;
         self.adopt_archive(&archive);
         let shards = ShardSet(shards.into_iter().map(|due| due.shard).collect());
         self.replay_starts.extend(archive.find_replay_starts(&shards).await?);
         let shards = self.list_due_shards(&map).await;
         self.write_snapshots(&archive, &map, shards).await
+    }
+
+    /// Runs `call` on the main thread, which has the connections of the server's client.
+    async fn call_log<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = Result<T, TransferError>> + Send + 'static,
+    ) -> Result<T, TransferError> {
+        self.main_runtime.spawn(call).await.map_err(|_| TransferError::Cancelled)?
+    }
+
+    /// Opens the archive, unless the log replicas use another one or refuse it.
+    async fn open_archive(&self) -> Result<Archive, TransferError> {
+        let server = self.server.clone();
+        let archive = report_stall(&server, Archive::open(&server.config)).await?;
+        self.call_log(async move { find_verified_end(&server, &archive).await.map(|_| archive) })
+            .await
     }
 
     /// The log replicas report an archive that cannot be opened, so this only tries again later.
@@ -194,7 +225,7 @@ impl Snapshotter {
         let may_have_snapshot =
             status.stored_page_count > 0 || status.received > self.server.config.start_position;
         if status.is_serving && status.ready_shard_count > 0 && may_have_snapshot {
-            let archive = open_archive(&self.server).await?;
+            let archive = self.open_archive().await?;
             let unverified_shards = archive.list_unverified_shards(&shards).await?;
             // This pass precedes the regular ones, so it must not wait without a limit either.
             let deadline = status.received + self.min_distance_bytes;
@@ -230,9 +261,13 @@ impl Snapshotter {
                 tracing::info!(worker = self.worker.id.index, %end, "a snapshot waits for the archived log");
                 // A visible snapshot never holds a record that the archived log lacks. No later epoch
                 // can drop what `epoch` has archived.
-                wait_until_archived(&self.server, archive, end).await?;
-                let lineage = self.server.client.get_lineage().await?;
-                check_log_epoch(&self.server.client, epoch).await.map(|()| (end, lineage))
+                let (server, archive) = (self.server.clone(), archive.clone());
+                self.call_log(async move {
+                    wait_until_archived(&server, &archive, end).await?;
+                    let lineage = server.client.get_lineage().await?;
+                    check_log_epoch(&server.client, epoch).await.map(|()| (end, lineage))
+                })
+                .await
             };
             let (end, lineage) = match write_shards.await {
                 Ok(result) => result,
@@ -309,24 +344,20 @@ impl Snapshotter {
         DueShard { shard, deadline }: DueShard,
         log_share: f64,
     ) -> Result<(), TransferError> {
-        let mut listing = PageListing::default();
+        let (mut listing, mut previous_pages) = (PageListing::default(), Vec::new());
         while let Some(cursor) = listing.get_next_cursor() {
             let (position, list) = self.worker.list_pages(shard, cursor).await?;
             writer.write_pages(shard, position, &[]).await?;
             for page_ids in listing.add_part(list).chunks(PAGES_PER_READ) {
-                self.wait_for_budget(page_ids.len(), log_share).await;
-                while !self.worker.can_run_snapshot().await
-                    && self.worker.get_received_position().await < deadline
-                {
-                    sleep(10 * PACING_INTERVAL).await;
-                }
+                self.wait_for_budget(page_ids.len(), log_share, deadline).await;
                 let SnapshotPages { position, pages } =
-                    self.worker.read_snapshot_pages(page_ids).await?;
+                    self.worker.read_snapshot_pages(page_ids, previous_pages).await?;
                 let pages: Vec<_> = pages
                     .into_iter()
                     .map(|(page_id, image)| StoredPage { page_id, image })
                     .collect();
                 report_stall(&self.server, writer.write_pages(shard, position, &pages)).await?;
+                previous_pages = pages;
             }
         }
         Ok(())
@@ -334,17 +365,23 @@ impl Snapshotter {
 
     /// Paces the snapshot at `log_share` of the log's rate, so that all workers together write as
     /// many snapshot bytes as there is log, and a pass ends when the next one is due. Its
-    /// share of the core may slow it further.
-    async fn wait_for_budget(&self, page_count: usize, log_share: f64) {
+    /// share of the core may slow it further. Before `deadline`, it also waits for spare capacity.
+    async fn wait_for_budget(&self, page_count: usize, log_share: f64, deadline: Position) {
         let byte_count = page_count * PAGE_SIZE;
-        let (start_time, start) = (Instant::now(), self.worker.get_received_position().await);
-        sleep(self.worker.compute_snapshot_pause(page_count as u32).await).await;
+        let (start_time, first_pace) = (Instant::now(), self.worker.get_snapshot_pace().await);
         let max_delay = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-        while let Some(delay) = max_delay.checked_sub(start_time.elapsed())
-            && self.worker.get_received_position().await.bytes_since(start) as f64 * log_share
-                < byte_count as f64
-        {
-            sleep(delay.min(PACING_INTERVAL)).await;
+        let mut delay = first_pace.pause_per_page * page_count as u32;
+        loop {
+            sleep(delay).await;
+            let pace = self.worker.get_snapshot_pace().await;
+            let budget_bytes = pace.received.bytes_since(first_pace.received) as f64 * log_share;
+            delay = match max_delay.checked_sub(start_time.elapsed()) {
+                Some(delay) if budget_bytes < byte_count as f64 => delay.min(PACING_INTERVAL),
+                _ if (!pace.can_run || pace.is_in_burst) && pace.received < deadline => {
+                    10 * PACING_INTERVAL
+                }
+                _ => return,
+            };
         }
     }
 }

@@ -1,14 +1,16 @@
 //! The messages with which other threads reach a worker.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
+use surgepage_archive::StoredPage;
 use surgepage_format::{PageId, Position};
 use surgepage_protocol::control::page_server::{FindIndexedPages, PageList, WorkerStatus};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 use surgepage_protocol::{Epoch, ReplicaId, ServiceError, WorkerId};
 use surgepage_transport::IncomingConnection;
-use surgepage_worker::{AssignedShards, CallError, CallId, CallReply, SnapshotPages, SourceClass};
+use surgepage_worker::{
+    AssignedShards, CallError, CallId, CallReply, SnapshotPace, SnapshotPages, SourceClass,
+};
 use tokio::sync::{mpsc, oneshot};
 
 const MAILBOX_CAPACITY: usize = 64;
@@ -22,10 +24,13 @@ pub(super) enum Message {
     GetReceivedPosition(oneshot::Sender<Position>),
     GetLogEpoch(oneshot::Sender<Epoch>),
     ReserveRepairEnd(BTreeSet<PageId>, oneshot::Sender<Position>),
-    CanRunSnapshot(oneshot::Sender<bool>),
-    ComputeSnapshotPause(u32, oneshot::Sender<Duration>),
+    GetSnapshotPace(oneshot::Sender<SnapshotPace>),
     ListPages(ShardId, u32, oneshot::Sender<Result<(Position, PageList), ServiceError>>),
-    ReadSnapshotPages(Vec<PageId>, oneshot::Sender<Result<SnapshotPages, ServiceError>>),
+    ReadSnapshotPages(
+        Vec<PageId>,
+        Vec<StoredPage>,
+        oneshot::Sender<Result<SnapshotPages, ServiceError>>,
+    ),
     FindIndexedPages(FindIndexedPages, oneshot::Sender<Result<Vec<bool>, ServiceError>>),
     ListReadyShards(oneshot::Sender<ShardSet>),
     CommitStore(oneshot::Sender<()>),
@@ -85,12 +90,8 @@ impl WorkerHandle {
         self.send_query(|reply| Message::ReserveRepairEnd(page_ids, reply)).await
     }
 
-    pub async fn can_run_snapshot(&self) -> bool {
-        self.send_query(Message::CanRunSnapshot).await
-    }
-
-    pub async fn compute_snapshot_pause(&self, page_count: u32) -> Duration {
-        self.send_query(|reply| Message::ComputeSnapshotPause(page_count, reply)).await
+    pub async fn get_snapshot_pace(&self) -> SnapshotPace {
+        self.send_query(Message::GetSnapshotPace).await
     }
 
     pub async fn list_pages(
@@ -101,12 +102,17 @@ impl WorkerHandle {
         self.send_query(|reply| Message::ListPages(shard, cursor, reply)).await
     }
 
-    /// A worker takes only one such read at a time.
+    /// A worker takes only one such read at a time. It frees `previous_pages`, which it has allocated:
+    /// a background thread could be preempted while it holds the lock of the worker's heap.
     pub async fn read_snapshot_pages(
         &self,
         page_ids: &[PageId],
+        previous_pages: Vec<StoredPage>,
     ) -> Result<SnapshotPages, ServiceError> {
-        self.send_query(|reply| Message::ReadSnapshotPages(page_ids.to_vec(), reply)).await
+        self.send_query(|reply| {
+            Message::ReadSnapshotPages(page_ids.to_vec(), previous_pages, reply)
+        })
+        .await
     }
 
     pub async fn find_indexed_pages(

@@ -45,16 +45,14 @@ fn handle_message(cell: &Rc<WorkerCell>, message: Message, now: Instant) {
         Message::ReserveRepairEnd(page_ids, reply) => {
             send_reply(reply, cell.borrow_for_input().reserve_repair_end(page_ids))
         }
-        Message::CanRunSnapshot(reply) => {
-            send_reply(reply, cell.borrow_worker().can_run_snapshot())
-        }
-        Message::ComputeSnapshotPause(page_count, reply) => {
-            send_reply(reply, cell.borrow_worker().compute_snapshot_pause(page_count))
+        Message::GetSnapshotPace(reply) => {
+            send_reply(reply, cell.borrow_worker().get_snapshot_pace())
         }
         Message::ListPages(shard, cursor, reply) => {
             send_reply(reply, cell.borrow_worker().list_pages(now, shard, cursor))
         }
-        Message::ReadSnapshotPages(page_ids, reply) => {
+        Message::ReadSnapshotPages(page_ids, previous_pages, reply) => {
+            drop(previous_pages);
             cell.snapshot_reply.set(Some(reply));
             cell.borrow_for_input().start_snapshot_read(now, &page_ids);
         }

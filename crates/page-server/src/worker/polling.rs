@@ -2,10 +2,13 @@
 //!
 //! Sleeping and waking costs tens of microseconds, on both the worker's and the waker's CPU. A
 //! worker with a core of its own therefore polls while its recent idle periods have been about that
-//! short. At a lower load, or on a shared core, it always sleeps.
+//! short. At a lower load, or on a shared core, it always sleeps. It also sleeps while a background
+//! thread can use the core.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
+
+use surgepage_disk::is_background_work_runnable;
 
 /// A sleeping worker's idle periods include its wake-ups. With half of this limit, it would keep
 /// sleeping at the rated load (journal/design/store/worker-loop.md).
@@ -30,13 +33,20 @@ pub(super) struct IdlePolicy {
     /// The start of the previous turn, if it had no work and was not followed by a sleep.
     poll_start: Option<Instant>,
     has_own_core: bool,
+    is_background_work_runnable: fn() -> bool,
     idle_start: Option<Instant>,
     mean_idle_time: Duration,
 }
 
 impl IdlePolicy {
     pub fn new(has_own_core: bool) -> Self {
-        Self { poll_start: None, has_own_core, idle_start: None, mean_idle_time: MAX_POLL_TIME }
+        Self {
+            poll_start: None,
+            has_own_core,
+            is_background_work_runnable,
+            idle_start: None,
+            mean_idle_time: MAX_POLL_TIME,
+        }
     }
 
     /// Takes the outcome of the turn that began at `now`. Returns whether to sleep.
@@ -47,8 +57,9 @@ impl IdlePolicy {
             let poll_time = poll_start.map_or(Duration::ZERO, |start| now - start);
             POLLING_TIME.set(POLLING_TIME.get() + poll_time.min(MAX_IDLE_TURN_TIME));
             let idle_time = now - *self.idle_start.get_or_insert(now);
-            let should_poll =
-                self.has_own_core && idle_time.max(2 * self.mean_idle_time) < MAX_POLL_TIME;
+            let should_poll = self.has_own_core
+                && idle_time.max(2 * self.mean_idle_time) < MAX_POLL_TIME
+                && !(self.is_background_work_runnable)();
             self.poll_start = should_poll.then_some(now);
             return !should_poll;
         }
@@ -88,6 +99,14 @@ mod tests {
             get_polling_time() - initial_time,
             Duration::from_micros(2) + MAX_IDLE_TURN_TIME
         );
+    }
+
+    #[test]
+    fn worker_polls_only_while_no_background_thread_is_runnable() {
+        let mut policy = IdlePolicy::new(true);
+        assert!(!run_idle_periods(&mut policy, 30));
+        policy.is_background_work_runnable = || true;
+        assert!(run_idle_periods(&mut policy, 30));
     }
 
     #[test]

@@ -29,7 +29,7 @@ use crate::history_limit::HistoryLimiter;
 use crate::host::{Host, ReplySink};
 use crate::hot_pages::ReadSampler;
 use crate::log_state::LogState;
-use crate::output::{CallError, CallId, CallReply, Outbox, Output, SourceId};
+use crate::output::{CallError, CallId, CallReply, Outbox, Output, SnapshotPace, SourceId};
 use crate::progress::ProgressReporter;
 use crate::readiness::Readiness;
 use crate::reads::{ClientId, ReadQueue, list_pages};
@@ -305,16 +305,18 @@ impl<H: Host> Worker<H> {
 
 /// Snapshots.
 impl<H: Host> Worker<H> {
-    /// Returns whether replay is keeping up, so that a snapshot may share the disk and the core.
-    pub fn can_run_snapshot(&self) -> bool {
-        self.replay.allows_snapshot()
-            && self.can_install_pages()
-            && !self.state.log.progress.overrides.are_snapshots_paused
-    }
-
-    /// Returns the pause that keeps a snapshot of `page_count` pages within its share of the core.
-    pub fn compute_snapshot_pause(&self, page_count: u32) -> Duration {
-        self.replay.compute_snapshot_pause(page_count)
+    /// Returns what decides when a snapshot reads its next pages.
+    pub fn get_snapshot_pace(&self) -> SnapshotPace {
+        let is_paused_by_override = self.state.log.progress.overrides.are_snapshots_paused;
+        SnapshotPace {
+            received: self.state.store.get_positions().received,
+            can_run: self.replay.allows_snapshot()
+                && self.can_install_pages()
+                && !is_paused_by_override,
+            is_in_burst: self.capacity.admission.is_in_burst(),
+            is_paused_by_override,
+            pause_per_page: self.replay.compute_snapshot_pause(1),
+        }
     }
 
     /// Returns the received position, and the part from `cursor` of the pages of `shard` there.

@@ -17,7 +17,7 @@ const TRANSFER_QUANTUM: Duration = Duration::from_micros(100);
 const MAX_BACKGROUND_BACKLOG: usize = 40;
 
 pub(super) struct CapacityMonitor {
-    admission: ShardAdmission,
+    pub admission: ShardAdmission,
     pub utilization: UtilizationMonitor,
     start: Instant,
     /// The time spent on replay and maintenance.

@@ -4,7 +4,6 @@
 //! turn if it makes no progress. Two builders only duplicate work, so they need no lock.
 
 mod level;
-mod log_rate;
 mod scrub;
 mod throttle;
 
@@ -78,6 +77,10 @@ pub(crate) fn start_indexer(server: Arc<Server>) -> std::io::Result<()> {
         return Ok(());
     }
     spawn_background_thread("archive-index", async move || {
+        // Other processes would starve it on CPUs that the server shares with them.
+        if !server.own_config.cpus.is_empty() {
+            surgepage_disk::set_lowest_priority();
+        }
         let ((pace_sender, pace), (pause_sender, is_paused)) =
             (watch::channel(Pace::default()), watch::channel(false));
         spawn_local(run_throttle(server.clone(), pace_sender, pause_sender));
