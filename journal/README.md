@@ -56,6 +56,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Idle connections, and clients that stop reading](design/store/stalled-connections.md)
 - [A worker core that the simulator steps](design/store/worker-core.md)
 - [The worker's loop](design/store/worker-loop.md)
+- [Background threads](design/store/background-threads.md)
 - [Loading shards](design/store/shard-loading.md)
 - [Pages whose replay fails](design/store/suspended-pages.md)
 

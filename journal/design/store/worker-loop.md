@@ -97,7 +97,7 @@ and wait for further polls: those over 1 ms went from 3,900 to between 20,000 an
 
 While reads wait behind over 512 KiB of log, the worker receives up to 48 MiB ahead of its index, and answers those whose pages that log does not change.
 Requests that arrive during a turn form the next batch, so nothing waits for a timer.
-A pinned worker whose idle periods average under 150 us polls for up to 300 us before it sleeps, so it shows a full core from about 6,000 requests a second. An unpinned worker never polls.
+A pinned worker whose idle periods average under 150 us polls for up to 300 us before it sleeps, so it shows a full core from about 6,000 requests a second. An unpinned worker never polls, and no worker does while a [background thread](background-threads.md) is runnable.
 
 Disk I/O is direct, through io_uring, or through a thread pool where io_uring is forbidden or the kernel is older than 5.19. On tmpfs the worker copies inline. The start-up log names the engine.
 Clients' reads go to the device at once. Background I/O is limited to a window that keeps the device's measured queue near 0.5 ms, or up to 1.5 ms when [replay falls behind](../control/control-laws.md#the-replay-budget).
