@@ -84,6 +84,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [How the client hides a failed copy, and what a read costs it](design/client/client-reads.md)
 - [The client's CPU time for a lone read](design/client/client-cpu.md)
 - [Why the hedge delay stays at 1.5 ms or more](design/client/hedge-delay.md)
+- [Stalls of single processes at the full rate](design/client/stalls.md)
 - [Balancing reads by replay pressure](design/client/read-balancing.md)
 - [Transactions](design/client/transactions.md)
 - [The exact page cache and its feed](design/client/page-cache.md)

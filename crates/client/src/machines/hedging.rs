@@ -38,11 +38,15 @@ impl HedgePolicy {
         Duration::from_nanos(self.delay_nanos.load(Relaxed).into())
     }
 
-    /// Records a successful read.
-    pub fn record_latency(&self, latency: Duration) {
+    /// Records a successful read, at whose start the delay was `start_delay`.
+    ///
+    /// The reads that one stall delays raise the delay only once. Otherwise it would be too long
+    /// for the next stall (journal/design/client/stalls.md).
+    pub fn record_latency(&self, latency: Duration, start_delay: Duration) {
         let nanos = self.delay_nanos.load(Relaxed);
         let nanos = if latency.as_nanos() > nanos.into() {
-            nanos + nanos / INCREASE_DIVISOR
+            let base_nanos = nanos.min(start_delay.as_nanos() as u32);
+            nanos.max(base_nanos + base_nanos / INCREASE_DIVISOR)
         } else {
             nanos - nanos / DECREASE_DIVISOR
         };
@@ -77,7 +81,7 @@ mod tests {
         let policy = HedgePolicy::default();
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..100_000 {
-            policy.record_latency(Duration::from_micros(random.u64(..10_000)));
+            policy.record_latency(Duration::from_micros(random.u64(..10_000)), policy.get_delay());
         }
         assert!((8_500..11_000).contains(&policy.get_delay().as_micros()));
     }
@@ -87,7 +91,7 @@ mod tests {
         let policy = HedgePolicy::default();
         let hedge_count = (0..2000)
             .filter(|_| {
-                policy.record_latency(Duration::ZERO);
+                policy.record_latency(Duration::ZERO, policy.get_delay());
                 policy.try_spend_budget(true)
             })
             .count();

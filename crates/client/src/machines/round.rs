@@ -288,7 +288,7 @@ impl<C: ShardCopy, R> Round<C, R> {
         let latency = now - self.settings.start_time;
         // A read that a hedge won always exceeds the delay, and would raise it without end.
         let unhedged_latency = if self.has_hedge_won { Duration::ZERO } else { latency };
-        hedge_policy.record_latency(unhedged_latency);
+        hedge_policy.record_latency(unhedged_latency, self.hedge_delay);
         if self.has_spent_budget && self.has_hedge_won {
             hedge_policy.refund_budget();
         }

@@ -1,5 +1,7 @@
 //! Hedging, against two copies with fixed latencies.
 
+mod queues;
+
 use super::*;
 use crate::machines::CopyHealth;
 
@@ -53,6 +55,15 @@ impl<'a> RoundIo for MockIo<'a> {
     }
 }
 
+fn build_settings(start_time: Instant) -> RoundSettings {
+    RoundSettings {
+        start_time,
+        deadline: start_time + REPLY_TIMEOUT,
+        position_wait_timeout: REPLY_TIMEOUT,
+        is_position_wait_final: false,
+    }
+}
+
 /// Reads 100 pages, one at a time. Returns the count of requests and the highest latency.
 fn run_reads(earlier_millis: [u64; 2], latency_millis: [u64; 2]) -> (usize, Duration) {
     let (healths, policy) = <([CopyHealth; 2], HedgePolicy)>::default();
@@ -65,12 +76,7 @@ fn run_reads(earlier_millis: [u64; 2], latency_millis: [u64; 2]) -> (usize, Dura
         (MockIo { copies, now: Instant::now(), request_count: 0 }, Duration::ZERO);
     for _ in 0..100 {
         let mut slots = [PageSlot { page_id: PageId::default(), caller_index: 0, body: None }];
-        let settings = RoundSettings {
-            start_time: io.now,
-            deadline: io.now + REPLY_TIMEOUT,
-            position_wait_timeout: REPLY_TIMEOUT,
-            is_position_wait_final: false,
-        };
+        let settings = build_settings(io.now);
         let mut round = Round::new(&io, &slots, settings, &policy);
         let page =
             Frame { kind: FrameKind::Page, request_id: 0, item_index: 0, body: Bytes::new() };
