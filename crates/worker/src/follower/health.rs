@@ -34,6 +34,10 @@ impl SourceClass {
 pub(super) struct ReplicaHealth(pub BTreeMap<ReplicaId, SourceClass>);
 
 impl ReplicaHealth {
+    pub fn is_healthy(&self, replica: ReplicaId) -> bool {
+        self.0.get(&replica).is_some_and(|class| *class <= SourceClass::Leader)
+    }
+
     /// Returns the best of `candidates`, and the second best if that is healthy. Consecutive
     /// servers get different ones of equal quality.
     pub fn choose_sources(
@@ -46,7 +50,7 @@ impl ReplicaHealth {
         for group in candidates.chunk_by_mut(|left, right| get_class(left) == get_class(right)) {
             group.rotate_left(server.0 as usize % group.len());
         }
-        let second_best = candidates.get(1).filter(|id| get_class(id) <= SourceClass::Leader);
+        let second_best = candidates.get(1).filter(|id| self.is_healthy(**id));
         [candidates.first().copied(), second_best.copied()]
     }
 }

@@ -86,9 +86,14 @@ impl Sources {
         let [best, second_best] = self.health.choose_sources(state.id.server, candidates);
         if self.standby.is_some() && (self.primary.is_none() || get_replica(&self.standby) == best)
         {
+            let has_working_source = self.primary.as_ref().is_some_and(|source| {
+                source.get_lineage().is_some() && self.health.is_healthy(source.replica)
+            });
             std::mem::swap(&mut self.primary, &mut self.standby);
-            self.iterate_sources()
-                .for_each(|(_, source)| source.cancel_subscription(&mut state.outbox));
+            for (_, source) in self.iterate_sources() {
+                source.cancel_subscription(&mut state.outbox);
+                source.unanswered_check_count = has_working_source.then_some(0);
+            }
         }
         let oldest_failure = self.failures.iter().min_by_key(|(_, failure)| failure.time);
         let primary = get_replica(&self.primary);

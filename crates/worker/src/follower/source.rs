@@ -66,6 +66,9 @@ pub(super) struct Source {
     pub subscription: Option<Subscription>,
     /// The end of the saved log, as far as the replica knows.
     pub saved: Position,
+    /// The checks without a reply, if it has replaced a source that worked. No hedge can start
+    /// before that reply.
+    pub unanswered_check_count: Option<u32>,
     silent_check_count: u32,
     leader_lag: LagCounter,
     standby_lag: LagCounter,
@@ -80,6 +83,7 @@ impl Source {
             replica,
             subscription: None,
             saved: Position(0),
+            unanswered_check_count: None,
             silent_check_count: 0,
             leader_lag: LagCounter::default(),
             standby_lag: LagCounter::default(),
@@ -145,6 +149,10 @@ impl Source {
         failed_replica_count: usize,
     ) -> Result<(), SourceError> {
         self.silent_check_count += 1;
+        self.unanswered_check_count = self
+            .unanswered_check_count
+            .filter(|_| self.get_lineage().is_none())
+            .map(|count| count + 1);
         self.leader_lag.count_check(self.saved.max(standby_position), leader_saved);
         // A standby that has since failed cannot take over.
         self.standby_lag.target = self.standby_lag.target.min(standby_position);
@@ -153,7 +161,9 @@ impl Source {
         let max_lagging_checks = MAX_LAGGING_CHECKS << (2 * failed_replica_count);
         if self.silent_check_count > MAX_SILENT_CHECKS {
             Err(SourceError::Silent)
-        } else if self.standby_lag.check_count > max_lagging_checks {
+        } else if self.standby_lag.check_count > max_lagging_checks
+            || self.unanswered_check_count > Some(MAX_LAGGING_CHECKS)
+        {
             Err(SourceError::Lagging)
         } else {
             Ok(())

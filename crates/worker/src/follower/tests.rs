@@ -1,5 +1,7 @@
 //! Drives a worker's log sources with scripted replies.
 
+mod slow_link;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -83,7 +85,8 @@ pub(crate) fn create_cluster_worker(
     edit_store: impl FnOnce(&mut Store),
 ) -> Worker<StubHost> {
     let shard_count = shard_servers.len() as u32;
-    let log_replicas = vec![LogReplicaConfig::default()];
+    let mut log_replicas = config.log_replicas.clone();
+    log_replicas.resize(log_replicas.len().max(1), LogReplicaConfig::default());
     let policy = "eager".to_owned();
     let config = ClusterConfig { shard_count, log_replicas, policy, ..config };
     let (id, format) = (WorkerId::default(), Arc::new(NativeFormat::default()));
