@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use surgepage_controller::pushback::{Admission, WriteLimiter};
 use surgepage_format::Position;
-use surgepage_protocol::control::progress::{ReportProgress, Resource, ResourceLimit};
+use surgepage_protocol::control::progress::{
+    MemoryHeadroom, ReportProgress, Resource, ResourceLimit,
+};
 use surgepage_protocol::shard::{ShardCopies, ShardMap};
 use surgepage_protocol::{ServerId, WorkerId, WriterId};
 
@@ -42,6 +44,32 @@ fn silent_copy_leaves_unless_it_is_the_last() {
     assert!(limiter.is_in_sync(create_worker_id(0)) && !limiter.is_in_sync(create_worker_id(1)));
     assert!(!limiter.try_admit(now, Position(BOUND), 501));
     assert!(limiter.try_admit(now, Position(BOUND), 500));
+}
+
+#[test]
+fn limits_of_a_dead_last_copy_yield_to_a_copy_that_catches_up_within_its_bound() {
+    let saved = Position(2 * BOUND);
+    let mut dead_reports = Vec::from([Resource::Memory, Resource::PageChain].map(|resource| {
+        let mut report = ReportProgress { received: saved, ..create_report(0, saved.0) };
+        report.limits.push(ResourceLimit { resource, position_limit: saved, window_bytes: 100 });
+        report
+    }));
+    let memory_headroom = Some(MemoryHeadroom::default().into());
+    dead_reports.push(ReportProgress { memory_headroom, ..create_report(0, saved.0) });
+    for dead_report in dead_reports {
+        for (applied, is_admitted) in [(BOUND / 2, false), (3 * BOUND / 2, true)] {
+            let mut limiter = create_limiter(1);
+            let report = ReportProgress { is_serving: false, ..create_report(1, applied) };
+            limiter.handle_report(Duration::ZERO, saved, &dead_report);
+            assert!(!limiter.handle_report(Duration::ZERO, saved, &report).is_in_sync);
+            assert!(!limiter.try_admit(Duration::ZERO, saved, 1000));
+            let now = Duration::from_secs(1);
+            limiter.handle_report(now, saved, &report);
+            limiter.handle_tick(now, saved);
+            assert_eq!(limiter.try_admit(now, saved, 1000), is_admitted, "{dead_report:?}");
+            assert_eq!(limiter.is_in_sync(create_worker_id(0)), !is_admitted);
+        }
+    }
 }
 
 #[test]

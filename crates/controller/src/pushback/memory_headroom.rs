@@ -144,6 +144,11 @@ impl MemoryHeadrooms {
         (byte_count == 0).then_some(worker)
     }
 
+    /// Returns whether the log has used up the free memory of `worker`.
+    pub fn is_exhausted(&self, worker: WorkerId) -> bool {
+        self.limits.get(&worker).is_some_and(|limits| limits[FREE] <= self.growth.get_total_bytes())
+    }
+
     /// Returns the memory for the page records that accompany truncations.
     pub fn get_reserve_bytes(&self) -> u64 {
         self.find_lowest_headroom(RESERVE).map_or(u64::MAX, |(byte_count, _)| byte_count)

@@ -303,7 +303,9 @@ impl InSyncSet {
         } else {
             state.is_in_sync || self.has_headroom_to_join(saved, &all_limits)
         };
-        let is_in_sync = (report.is_serving && is_eligible) || self.is_last_copy(index);
+        let is_in_sync = (report.is_serving && is_eligible)
+            || self.is_last_copy(index)
+            || self.can_replace_silent_member(now, saved, index, report);
         self.set_membership(index, false);
         self.memory.record_report(report);
         self.full_resources.remove(&report.worker);
@@ -451,6 +453,33 @@ impl InSyncSet {
         let mut copy_sets = self.topology.iterate_worker_copy_sets(index);
         !copy_sets.all(|copy_set| copy_set.iter().any(is_other_member))
             && !PlantedBug::IgnoreLastCopy.is_active()
+    }
+
+    /// Returns whether the sender of `report` catches up within its lag bound, while the only members
+    /// for one of its shards are silent and slow writers. Their limits would never advance.
+    fn can_replace_silent_member(
+        &self,
+        now: Duration,
+        saved: Position,
+        index: usize,
+        report: &ReportProgress,
+    ) -> bool {
+        let is_limiting = |other: usize| {
+            self.workers[other].report.limits.iter().any(|limit| get_headroom(limit, saved) < 1.0)
+                || self.memory.is_exhausted(self.topology.get_workers()[other])
+        };
+        let mut lag_limits =
+            report.limits.iter().filter(|limit| limit.resource == Resource::ApplyLag);
+        !report.is_serving
+            && !report.is_diverged
+            && report.loading_shard_count == 0
+            && lag_limits.next().is_some_and(|limit| limit.position_limit >= saved)
+            && self.topology.iterate_worker_copy_sets(index).any(|copy_set| {
+                let mut members = (copy_set.iter().map(|&other| other as usize))
+                    .filter(|&other| other != index && self.workers[other].is_in_sync);
+                members.clone().all(|other| now > self.workers[other].silence_time)
+                    && members.any(is_limiting)
+            })
     }
 
     fn set_membership(&mut self, index: usize, is_in_sync: bool) {
