@@ -39,7 +39,7 @@ No fix is possible if every copy is a foreign store of 0.1.0 (../bugs/archive/bu
 The following need a real device, a shaped link, dedicated cores or many machines, and were not run again.
 
 - The rated load does not hold (../measurements/rated-load.md). One run on a starved host failed 3.5 million reads.
-- With one relay's link capped, 150 servers had 2.8 s of pushback (../measurements/where-the-time-goes-on-many-machines.md).
+- With one relay's link capped, 150 servers had 2.8 s of pushback. One cause is fixed (../bugs/store/bug-return-to-slow-log-source.md).
 - A core that answers 148,000 reads a second answers 116,000 of 240,000 (../design/store/batching-under-load.md).
 
 ## Remaining cases of fixed bugs
@@ -63,7 +63,8 @@ Most come from reading the fixes, and none has an expected-failure test.
 
 ### Page servers
 
-- A dead last in-sync copy with a memory limit stops writers until the other copy serves.
+- A dead last in-sync copy with a memory limit stops writers while the other copy is beyond its lag bound or loads shards.
+- A new leader forgets that a drained server was lagging, and moves shards back to it.
 - A worker's new copies serve only when it has loaded all of them, so earlier moves to it lengthen a repair.
 - Under `no_archive`, a target that reports but cannot reach its source holds the trim position (log/src/service/reports.rs).
 - A hot page's replay waits for the disk once for each run. Prefetching would raise the admitted rate.

@@ -30,6 +30,7 @@ use tokio::time::timeout;
 use crate::archive_link::{ArchiveLink, MetadataCopyStatus};
 use crate::disk::FileDisk;
 use crate::driver::{Driver, Responder};
+use crate::placement::FaultStartTimes;
 use crate::shard_map_cache::ShardMapCache;
 
 /// The size of one read from the entries in memory.
@@ -83,6 +84,7 @@ pub(crate) struct LogNode {
     pub metadata_copy: watch::Sender<MetadataCopyStatus>,
     pub shard_maps: ShardMapCache,
     pub placement_status: watch::Sender<Option<PlacementStatus>>,
+    pub fault_start_times: watch::Sender<FaultStartTimes>,
 }
 
 /// The status fields that background tasks maintain.
@@ -131,6 +133,7 @@ impl LogHandle {
             metadata_copy: watch::Sender::default(),
             shard_maps: ShardMapCache::default(),
             placement_status: watch::Sender::default(),
+            fault_start_times: watch::Sender::default(),
         })))
     }
 

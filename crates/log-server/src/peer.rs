@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::LogHandle;
 use crate::handle::connect_to_peer;
+use crate::placement::record_fault_timers;
 use crate::threads::spawn_runtime_thread;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -109,7 +110,8 @@ async fn run_link(handle: &LogHandle, peer: ReplicaId) -> Result<(), TransportEr
             }
             probe_health(handle, peer, &mut connection, &mut segment_counts).await?;
         }
-        call_peer(handle, peer, &mut connection, &GetReplicaStatus {}).await?;
+        let status = call_peer(handle, peer, &mut connection, &GetReplicaStatus {}).await?;
+        status.placement.inspect(|placement| record_fault_timers(handle, placement));
         // A second process uses the peer's id. The address may be a name that has moved to it.
         let time =
             handle.inspect_replica(|replica| replica.peer_processes.find_rejection_time(peer));

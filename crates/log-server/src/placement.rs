@@ -1,7 +1,9 @@
 //! The leader's placement driver: it turns workers' reports into the planner's input, proposes the
-//! planner's maps, and measures redundancy. Its timers restart with each term.
+//! planner's maps, and measures redundancy.
 
 mod blocked_servers;
+mod fault_timers;
+mod lagging_servers;
 mod stalled_workers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +14,7 @@ use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
 use surgepage_log::{ChangeSubject, CoreStatus, EncodedShardMap, Request};
 use surgepage_placement::{PlannerInput, plan_next_map};
-use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus};
+use surgepage_protocol::control::archive::{ChangeServers, PlacementStatus, ServerFault};
 use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::control::overrides::Override;
 use surgepage_protocol::control::problem::{Impact, Problem};
@@ -21,6 +23,9 @@ use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{NodeId, ServerId, ServiceError, Term, WorkerId};
 
 use self::blocked_servers::BlockDetector;
+pub(crate) use self::fault_timers::FaultStartTimes;
+use self::fault_timers::FaultTimers;
+use self::lagging_servers::LagDetector;
 use self::stalled_workers::StallDetector;
 use crate::LogHandle;
 use crate::reachability::AddressProber;
@@ -38,6 +43,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const DROP_DELAY: Duration = Duration::from_secs(3);
 
 const EMPTY_SERVER_PROBLEM: &str = "empty_server";
+const LAGGING_SERVER_PROBLEM: &str = "lagging_server";
 
 /// Applies an operator's change on the leader.
 pub(crate) async fn change_servers(
@@ -79,6 +85,12 @@ async fn propose_map(handle: &LogHandle, map: ShardMap) -> Result<(), ServiceErr
     handle.submit_request(encode_map_request(handle, map).await).await.map(drop)
 }
 
+/// Keeps the timers in the `status` of a leader, for this replica's next term.
+pub(crate) fn record_fault_timers(handle: &LogHandle, status: &PlacementStatus) {
+    let start_times = FaultStartTimes::from_timers(Instant::now(), &status.fault_timers);
+    handle.0.fault_start_times.send_replace(start_times);
+}
+
 /// Drives placement whenever this replica leads. It never returns.
 pub(crate) async fn run_placement(handle: &LogHandle) {
     let process_start = Instant::now();
@@ -99,14 +111,18 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
             handle.0.placement_status.send_replace(None);
             publish_unreachable_servers(handle, &AddressProber::default());
             handle.0.disk_problems.clear_problem(EMPTY_SERVER_PROBLEM);
+            handle.0.disk_problems.clear_problem(LAGGING_SERVER_PROBLEM);
             continue;
         };
-        let driver = driver.get_or_insert_with(|| PlacementDriver::new(status.term));
+        let driver = driver.get_or_insert_with(|| {
+            PlacementDriver::new(status.term, handle.0.fault_start_times.borrow().clone())
+        });
         let Ok(map) = map else { continue };
         if driver.map.version != map.version {
             (driver.map, driver.map_time, driver.planned_input) = (map, Instant::now(), None);
         }
         driver.reports = reports.into_iter().map(|entry| (entry.1.worker, entry)).collect();
+        driver.measure_silences(Instant::now());
         driver.probe_addresses(handle, report_time);
         let mut stalls = std::mem::take(&mut driver.stalls);
         stalls.record_reports(Instant::now(), status.saved, driver.list_recent_reports());
@@ -117,8 +133,17 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
         let mut input =
             driver.build_planner_input(handle.get_config(), &status, min_checkpoint, is_trimmed);
         let timeout = handle.get_config().rereplication_timeout.max(SILENCE_TIMEOUT);
-        input.blocked_servers = driver.blocks.update_servers(Instant::now(), timeout, &input);
-        handle.0.placement_status.send_replace(Some(driver.compute_status(handle.get_config())));
+        let lagging_server = driver.find_lagging_server(status.saved, timeout, &input);
+        match lagging_server.map(create_lagging_server_problem) {
+            Some(problem) => handle.0.disk_problems.set_problem(problem),
+            None => handle.0.disk_problems.clear_problem(LAGGING_SERVER_PROBLEM),
+        }
+        input.stalled_servers.extend(lagging_server);
+        input.blocked_servers =
+            driver.blocks.update_servers(Instant::now(), timeout, &input, &mut driver.timers);
+        let placement_status = driver.compute_status(handle.get_config());
+        record_fault_timers(handle, &placement_status);
+        handle.0.placement_status.send_replace(Some(placement_status));
         match find_empty_server_problem(&driver.map, &status) {
             Some(problem) => handle.0.disk_problems.set_problem(problem),
             None => handle.0.disk_problems.clear_problem(EMPTY_SERVER_PROBLEM),
@@ -165,6 +190,14 @@ fn find_empty_server_problem(map: &ShardMap, status: &CoreStatus) -> Option<Prob
     Some(Problem::new(EMPTY_SERVER_PROBLEM, Impact::Degraded, cause))
 }
 
+fn create_lagging_server_problem(server: ServerId) -> Problem {
+    let cause = format!(
+        "page server {server} did not keep up with the log for `rereplication_timeout`, so other \
+         servers take its shards; check its link, disk and CPU"
+    );
+    Problem::new(LAGGING_SERVER_PROBLEM, Impact::Degraded, cause)
+}
+
 /// Returns whether `ids` are most of the servers of `map`. A drained server does not count.
 fn is_majority(ids: &BTreeSet<ServerId>, map: &ShardMap) -> bool {
     if ids.is_empty() {
@@ -194,13 +227,17 @@ struct PlacementDriver {
     planned_input: Option<PlannerInput>,
     /// When the number of copies to load was last at its largest, and that number.
     load_peak: (Instant, u64),
+    /// The servers that have a silent worker, with the longest silence of each.
+    silences: Vec<(ServerId, Duration)>,
+    timers: FaultTimers,
     prober: AddressProber,
     stalls: StallDetector,
+    lags: LagDetector,
     blocks: BlockDetector,
 }
 
 impl PlacementDriver {
-    fn new(term: Term) -> Self {
+    fn new(term: Term, fault_start_times: FaultStartTimes) -> Self {
         let now = Instant::now();
         let (map, reports, planned_input) = Default::default();
         Self {
@@ -211,8 +248,11 @@ impl PlacementDriver {
             reports,
             planned_input,
             load_peak: (now, 0),
+            silences: Vec::new(),
+            timers: FaultTimers::new(now, fault_start_times),
             prober: AddressProber::default(),
             stalls: StallDetector::default(),
+            lags: LagDetector::default(),
             blocks: BlockDetector::default(),
         }
     }
@@ -243,15 +283,41 @@ impl PlacementDriver {
         self.reports.values().filter(|(age, _)| *age < SILENCE_TIMEOUT).map(|(_, report)| report)
     }
 
-    /// Returns the servers that have a silent worker, with the longest silence of each.
-    fn list_silent_servers(&self) -> impl Iterator<Item = (ServerId, Duration)> {
-        self.map.servers.iter().filter_map(|server| {
-            let ages = (0..server.worker_count).map(|index| {
+    fn measure_silences(&mut self, now: Instant) {
+        let silences = self.map.servers.iter().filter_map(|server| {
+            let report_times = (0..server.worker_count).map(|index| {
                 let report = self.reports.get(&WorkerId { server: server.id, index });
-                report.map_or(self.term_start.elapsed(), |(age, _)| *age)
+                report.map_or(self.term_start, |(age, _)| now - *age)
             });
-            ages.max().filter(|age| *age >= SILENCE_TIMEOUT).map(|age| (server.id, age))
-        })
+            let start_time = report_times.min()?;
+            let age = self.timers.measure_fault(now, server.id, ServerFault::Silent, start_time);
+            (age >= SILENCE_TIMEOUT).then_some((server.id, age))
+        });
+        self.silences = silences.collect();
+    }
+
+    fn list_silent_servers(&self) -> impl Iterator<Item = (ServerId, Duration)> {
+        self.silences.iter().copied()
+    }
+
+    /// Returns a server to drain for its lag, unless a repair or a drain in `input` may need it.
+    fn find_lagging_server(
+        &mut self,
+        saved: Position,
+        timeout: Duration,
+        input: &PlannerInput,
+    ) -> Option<ServerId> {
+        let (now, map) = (Instant::now(), &self.map);
+        let reports = self.reports.values().filter(|(age, _)| *age < SILENCE_TIMEOUT);
+        self.lags.record_reports(now, saved, reports);
+        let server = self.lags.find_lagging_server(now, timeout, map, &mut self.timers)?;
+        let mut leaving_ids = &input.failed_servers | &input.stalled_servers;
+        leaving_ids
+            .extend(map.servers.iter().filter(|entry| entry.is_draining).map(|entry| entry.id));
+        let mut workers = map.shards.iter().flat_map(|copies| &copies.serving);
+        let is_needed = map.servers.len() <= leaving_ids.len() + input.copy_count?
+            || workers.any(|worker| leaving_ids.contains(&worker.server));
+        (!is_needed).then_some(server)
     }
 
     /// Returns the workers that have not reported serving this map since the end of [`DROP_DELAY`].
@@ -269,7 +335,7 @@ impl PlacementDriver {
     }
 
     fn build_planner_input(
-        &self,
+        &mut self,
         config: &ClusterConfig,
         status: &CoreStatus,
         min_checkpoint: Position,
@@ -284,6 +350,11 @@ impl PlacementDriver {
             failed_servers
                 .retain(|id| self.map.find_server(*id).is_some_and(|entry| entry.is_draining));
         }
+        let (now, timeout) = (Instant::now(), config.rereplication_timeout.max(SILENCE_TIMEOUT));
+        let stalled_servers = match config.archive {
+            Some(_) => BTreeSet::new(),
+            None => self.stalls.list_stalled_servers(now, timeout, &self.map, &mut self.timers),
+        };
         let loaded_reports = self
             .list_recent_reports()
             .filter(|report| {
@@ -293,12 +364,8 @@ impl PlacementDriver {
             .collect::<Vec<_>>();
         let ready_reports =
             loaded_reports.iter().filter(|report| report.oldest_readable <= status.horizon);
-        let stall_timeout = config.rereplication_timeout.max(SILENCE_TIMEOUT);
         PlannerInput {
-            stalled_servers: match config.archive {
-                Some(_) => BTreeSet::new(),
-                None => self.stalls.list_stalled_servers(Instant::now(), stall_timeout, &self.map),
-            },
+            stalled_servers,
             silent_servers: (self.list_silent_servers().map(|(id, _)| id))
                 .chain(self.list_unreachable_servers())
                 .collect(),
@@ -352,6 +419,7 @@ impl PlacementDriver {
                 u32::from(live_count == 1 && copies.serving.len() > 1);
             status.moving_shard_count += u32::from(copies.is_moving());
         }
+        status.fault_timers = self.timers.take_timers(Instant::now());
         status.seconds_to_redundancy = self.estimate_load_seconds().filter(|_| is_degraded);
         status
     }

@@ -24,7 +24,7 @@ pub struct PlannerInput {
     pub silent_servers: BTreeSet<ServerId>,
     /// The silent servers that have exceeded `rereplication_timeout`. Their copies are replaced.
     pub failed_servers: BTreeSet<ServerId>,
-    /// The servers that report, but no longer store the log. They are drained.
+    /// The servers that report, but no longer store the log or keep up with it. They are drained.
     pub stalled_servers: BTreeSet<ServerId>,
     /// The servers that are not known to answer at their address. No move to them starts, and no
     /// copy is dropped for theirs.

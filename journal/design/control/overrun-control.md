@@ -104,3 +104,18 @@ With 105 GB the new build needs 15-18% fewer images and 14-16% fewer disk reads,
 - That the device's stalls came from the growth of the image files. They did not coincide with it.
 - That stripes should be replayed whole from 20 pending pages instead of 24. Writes got no longer.
 - That the CPU rule for spilling would end the pushback in `cliff.toml`. Indexing and copies fill that core.
+
+## An earlier reaction to a disk's quota
+
+A device with a quota gives no sign before it stalls, so replay finds the limit by late reads. We tried to shorten that in the model of
+`reads_are_on_time_in_every_second_of_an_overload_of_a_disk_with_a_quota`. Each row includes those above it. None was kept, and the test remains an expected failure.
+
+| The limit on replay starts | Seconds of 30 with at least 1% of late reads | Other tests |
+|---|--:|---|
+| As shipped | 11 | |
+| At the first late read, without the wait of 0.4 s | 10 | `pushback_ends_soon_after_a_disk_stall` fails. |
+| Also while writers are not slowed, and whatever the disk's load | 29 | Stalls that replay does not cause stop writers on eight servers. |
+| At 72% of the recent rate instead of 90% | 29 | The same. |
+
+The first seven slow seconds precede pushback: replay then needs more than the quota to keep its lag. A limit that starts there takes its rate from the device's burst,
+which is above the quota, so it ends as useless. The later ones are probes, without which a disk that has recovered would keep its old limit.

@@ -183,4 +183,33 @@ Four one-core servers, records of 25 us at 4.9 MB/s and 3,500 reads a second, in
 With 5 ms added to one server's operations on a real disk, pushback was 0.6 s before and 0.2 s after, and with 7 ms none in either. Our first three starvations, with cheap records, showed nothing: clients moved
 their reads away, and the rest of the core sufficed.
 
-**Not solved.** Any two servers share a shard, so only one slow server can be excluded, and none while shards have one copy. An excluded copy that stays slow reaches its bound, and then serves no new position.
+## A copy that stays behind
+
+An excluded copy that stays slow reaches its bound, and then serves no new position. A copy behind a congested link gets there at once. Neither slows writers, but
+a dead server is replaced after `rereplication_timeout`, and these never were. So their shards had one current copy for as long as the fault lasted.
+
+| Option | Verdict |
+|---|---|
+| Slow writers to the copy's rate | Rejected. One slow copy must not slow writers, and a copy that receives nothing would stop them. |
+| A third copy for its shards | Rejected. The slow copy would still take its link's capacity, and the map has no state for a temporary copy. |
+| **Drain the server, as after a failure** | Chosen. The planner already does so for a stalled one, and the copying uses only spare capacity. |
+
+A server is drained if, for `rereplication_timeout`, one of its serving workers lacks log that is a second old and never reduces that gap by a tenth, while each of its shards
+has a current copy. So a restart, a copy that catches up and a general overload start no drain. Neither does a full disk or memory, since its shards would fill the others.
+Only one server is drained at a time, and none while another's shards wait for a repair or a drain.
+
+A server without shards always keeps up. Rebalancing would return them at once, so one that has lost a copy gets none for 180 timeouts, or until it has been silent.
+
+**Not solved.** Until its shards have moved, the failure of their other copy still fails reads of new positions, as it does beside a dead copy.
+`copy_with_a_congested_link_is_within_the_read_timeout_when_the_other_fails` has that failure after 10 s, and remains an expected failure.
+
+## Two slow servers
+
+Any two servers share a shard, so only one slow server can be excluded, and none while shards have one copy.
+
+| Option | Result |
+|---|---|
+| Exclude both, if any other server is fast | Built, and failed. In the model of `slow_copies.rs`, their common shard passed the lag bound on both copies, and the run's check of that bound failed 10.3 s into the fault. Two dead servers stop writers at the same bound. |
+| Drain one of them | Rejected without a run. The two copies of a hot page report the same as two slow cores, and two disks at their quota the same as two slow disks. An exclusion that was wrong ends within a second. A wrong drain takes a server from a cluster that is already overloaded. |
+
+**Not solved.** The operator can tell those cases apart, and drain one.

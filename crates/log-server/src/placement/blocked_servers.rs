@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 
 use surgepage_placement::PlannerInput;
 use surgepage_protocol::ServerId;
+use surgepage_protocol::control::archive::ServerFault;
+
+use super::fault_timers::FaultTimers;
 
 /// A server reports no deferral once its moves are redirected. It stays blocked for this many
 /// timeouts, so that moves do not alternate between two full servers.
@@ -25,11 +28,14 @@ impl BlockDetector {
         now: Instant,
         timeout: Duration,
         input: &PlannerInput,
+        timers: &mut FaultTimers,
     ) -> BTreeSet<ServerId> {
         let ids = input.silent_servers.union(&input.deferring_servers);
         self.start_times =
             ids.map(|id| (*id, self.start_times.get(id).copied().unwrap_or(now))).collect();
-        let entries = self.start_times.iter().filter(|(_, time)| now - **time >= timeout);
+        let entries = self.start_times.iter().filter(|(id, time)| {
+            timers.measure_fault(now, **id, ServerFault::Blocked, **time) >= timeout
+        });
         let mut blocked_ids = BTreeSet::from_iter(entries.map(|(id, _)| *id));
         let deferring_ids = blocked_ids.intersection(&input.deferring_servers);
         self.deferral_times.extend(deferring_ids.map(|id| (*id, now)));
@@ -53,6 +59,7 @@ mod tests {
             ..PlannerInput::default()
         };
         let (healthy_input, mut detector) = (PlannerInput::default(), BlockDetector::default());
+        let mut timers = FaultTimers::new(start, Default::default());
         for (seconds, input, expected_ids) in [
             (0, &faulty_input, &[][..]),
             (19, &healthy_input, &[]),
@@ -61,7 +68,12 @@ mod tests {
             (41, &healthy_input, &[1]),
             (340, &healthy_input, &[]),
         ] {
-            let ids = detector.update_servers(start + Duration::from_secs(seconds), timeout, input);
+            let ids = detector.update_servers(
+                start + Duration::from_secs(seconds),
+                timeout,
+                input,
+                &mut timers,
+            );
             assert_eq!(ids, expected_ids.iter().copied().map(ServerId).collect(), "{seconds} s");
         }
     }

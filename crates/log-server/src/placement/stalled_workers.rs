@@ -6,16 +6,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use surgepage_format::Position;
+use surgepage_protocol::control::archive::ServerFault;
 use surgepage_protocol::control::progress::ReportProgress;
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{ServerId, WorkerId};
+
+use super::fault_timers::FaultTimers;
 
 /// A disk from this usage or latency on can take no shard.
 const FULL_DISK_USAGE: f64 = 0.98;
 const HUNG_DISK_LATENCY_MICROS: u64 = 1_000_000;
 
 #[derive(Default)]
-pub(crate) struct StallDetector {
+pub(super) struct StallDetector {
     workers: BTreeMap<WorkerId, WorkerProgress>,
 }
 
@@ -55,16 +58,22 @@ impl StallDetector {
         now: Instant,
         timeout: Duration,
         map: &ShardMap,
+        timers: &mut FaultTimers,
     ) -> BTreeSet<ServerId> {
-        let is_stalled = |progress: &WorkerProgress| now - progress.progress_time >= timeout;
+        let stalled_entries = self.workers.iter().filter(|(worker, progress)| {
+            let start_time = progress.progress_time;
+            timers.measure_fault(now, worker.server, ServerFault::Stalled, start_time) >= timeout
+        });
+        let stalled_ids = BTreeSet::from_iter(stalled_entries.map(|(worker, _)| worker));
+        let is_stalled = |worker: &WorkerId| stalled_ids.contains(worker);
         let mut servers = BTreeSet::new();
-        if !self.workers.values().any(is_stalled) {
+        if stalled_ids.is_empty() {
             return servers;
         }
         let faulty_workers = self
             .workers
             .iter()
-            .filter(|(_, progress)| progress.has_disk_fault && is_stalled(progress));
+            .filter(|(worker, progress)| progress.has_disk_fault && is_stalled(worker));
         let mut drained_servers =
             BTreeSet::from_iter(faulty_workers.map(|(worker, _)| worker.server));
         for copies in &map.shards {
@@ -73,10 +82,10 @@ impl StallDetector {
                 copies.serving.iter().filter_map(|worker| self.workers.get_key_value(worker));
             let healthy_workers = workers
                 .clone()
-                .filter(|(_, progress)| progress.is_serving && !is_stalled(progress));
+                .filter(|(worker, progress)| progress.is_serving && !is_stalled(worker));
             let newest = healthy_workers.map(|(_, progress)| progress.checkpointed).max();
-            let stalled_workers = workers.filter(|(_, progress)| {
-                is_stalled(progress) && Some(progress.checkpointed) < newest
+            let stalled_workers = workers.filter(|(worker, progress)| {
+                is_stalled(worker) && Some(progress.checkpointed) < newest
             });
             servers.extend(stalled_workers.map(|(worker, _)| worker.server));
         }

@@ -44,6 +44,37 @@ pub struct PlacementStatus {
     pub seconds_to_rereplication: Option<f64>,
     /// The time until every copy is rebuilt, at the rate measured so far.
     pub seconds_to_redundancy: Option<f64>,
+    /// The faults that count towards `rereplication_timeout`. The next leader continues them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub fault_timers: Vec<FaultTimer>,
+}
+
+/// How long a page server has had a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultTimer {
+    /// The server.
+    pub server: ServerId,
+    /// The fault.
+    pub fault: ServerFault,
+    /// Its duration.
+    pub seconds: f64,
+}
+
+/// A state of a page server that changes the placement if it lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerFault {
+    /// One of its workers does not report.
+    Silent,
+    /// The checkpoint of one of its workers does not advance.
+    Stalled,
+    /// One of its workers is behind the log, and does not gain.
+    Lagging,
+    /// It cannot load shards.
+    Blocked,
+    /// A fault that only a later release defines.
+    #[serde(other)]
+    Unknown,
 }
 
 /// The archive, as one log replica sees it.

@@ -100,6 +100,28 @@ async fn lost_servers_are_replaced_from_peers_and_from_the_archive() {
 }
 
 #[tokio::test]
+async fn lost_server_is_replaced_although_each_term_is_shorter_than_the_timeout() {
+    let layout = ClusterLayout { page_server_count: 3, ..ClusterLayout::default() };
+    let cluster = TestCluster::start_page_servers_first(layout, shorten_intervals).await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    history.append_records(&client.open_writer().await.unwrap(), 100_000).await;
+    cluster.wipe(NodeId::PageServer(ServerId(0))).unwrap();
+    wait_until("every shard has two copies", async || {
+        let leader = cluster.find_leader().await;
+        tokio::time::sleep(cluster.get_config().rereplication_timeout / 2).await;
+        let status = client.get_cluster_status().await;
+        cluster.stop(leader).await.unwrap();
+        cluster.start(leader).unwrap();
+        let status = status.find_leader()?.placement.as_ref()?;
+        let degraded_count = status.single_copy_shard_count + status.unavailable_shard_count;
+        (status.shard_map_version > 1 && degraded_count == 0).then_some(())
+    })
+    .await;
+    cluster.kill(NodeId::PageServer(ServerId(1)));
+    history.assert_pages_match(&client, history.end).await;
+}
+
+#[tokio::test]
 async fn status_names_a_server_that_paused_rebalancing_leaves_empty() {
     let layout = ClusterLayout::default();
     let mut cluster = TestCluster::start_with(layout, shorten_intervals).await;

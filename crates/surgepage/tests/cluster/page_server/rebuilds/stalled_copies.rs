@@ -38,6 +38,26 @@ async fn copy_with_a_stalled_disk_does_not_pin_a_log_without_an_archive() {
 }
 
 #[tokio::test]
+async fn copy_that_stays_behind_the_log_is_replaced_before_the_other_fails() {
+    let mut scenario = Scenario::start_with(3, SHORT_HISTORY, |config| {
+        config.rereplication_timeout = Duration::from_secs(5);
+    })
+    .await;
+    scenario.inject_fault(STALLED_DISK, 10 * TIMEOUT).await;
+    scenario.append_records(2 * MAX_APPLY_LAG_BYTES).await;
+    wait_until("the server holds no shard", async || {
+        scenario.append_records(10_000).await;
+        let servers = scenario.cluster.run_command(&["servers", "list", "--json"]).expect_json();
+        (servers[0]["shard_count"] == 0).then_some(())
+    })
+    .await;
+    let status = scenario.client.call_leader(&GetReplicaStatus {}).await.unwrap();
+    assert!(status.problems.iter().any(|problem| problem.kind == "lagging_server"), "{status:?}");
+    scenario.cluster.kill(OTHER_SERVER);
+    scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+}
+
+#[tokio::test]
 async fn new_server_replays_the_log_for_a_lost_only_copy() {
     let mut scenario = Scenario::start_with(3, SHORT_HISTORY, |config| {
         (config.no_archive, config.copies) = (true, 1);
