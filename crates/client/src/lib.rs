@@ -18,6 +18,7 @@ mod error;
 mod feed;
 mod knowledge;
 mod leader_routes;
+mod leader_watcher;
 mod lease;
 mod log_channel;
 mod log_service;

@@ -9,7 +9,6 @@ use futures_util::future::select_ok;
 use surgepage_config::ClusterConfig;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::change_version::{ChangeVersion, VERSIONED_METHODS};
-use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::role::{Role, list_methods};
 use surgepage_protocol::{Epoch, ServiceError};
 use surgepage_transport::{Connector, Endpoint};
@@ -20,13 +19,11 @@ use crate::ClientError;
 use crate::channel::{Channel, Target};
 use crate::knowledge::LogKnowledge;
 use crate::leader_routes::LeaderRoutes;
+use crate::leader_watcher::LeaderWatchers;
 use crate::partition_report::{Caller, PartitionDetector};
 
 /// How long a replica may be silent before the others are asked whether one of them leads.
 pub(crate) const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A writer repeats its first checks this often, which spans the shortest election timeout.
-const EARLY_CHECK_INTERVALS: [Duration; 8] = [Duration::from_millis(15); 8];
 
 /// The delay between attempts while no leader is known.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(15);
@@ -39,6 +36,7 @@ pub(crate) struct LogService {
     /// Asks for an early poll of the replicas' addresses.
     pub call_failed: Notify,
     pub partition_detector: PartitionDetector,
+    pub leader_watchers: LeaderWatchers,
 }
 
 impl LogService {
@@ -62,6 +60,7 @@ impl LogService {
             leader_index: AtomicUsize::new(0),
             knowledge,
             call_failed: Notify::new(),
+            leader_watchers: LeaderWatchers::default(),
         }
     }
 
@@ -72,6 +71,10 @@ impl LogService {
 
     pub fn get_leader_index(&self) -> usize {
         self.leader_index.load(Relaxed)
+    }
+
+    pub fn set_leader_index(&self, index: usize) {
+        self.leader_index.store(index, Relaxed)
     }
 
     pub fn get_routes(&self, replica_index: usize) -> &LeaderRoutes {
@@ -127,34 +130,9 @@ impl LogService {
         sleep(if hinted_index.is_some() { Duration::ZERO } else { RETRY_DELAY }).await;
     }
 
-    /// Returns once a replica other than the one at `silent_index` reports that it leads. That is
-    /// the only sign of a leader that is paused or cut off.
-    pub async fn wait_for_other_leader(&self, silent_index: usize, caller: Caller) {
-        let watch_replica = async |index: usize| {
-            if index == silent_index {
-                return std::future::pending().await;
-            }
-            let early_intervals =
-                EARLY_CHECK_INTERVALS.into_iter().filter(|_| caller == Caller::Writer);
-            let mut intervals = [LEADER_CHECK_INTERVAL].into_iter().chain(early_intervals);
-            loop {
-                sleep(intervals.next().unwrap_or(LEADER_CHECK_INTERVAL)).await;
-                let status = self.replicas[index].call(&GetReplicaStatus {}).await;
-                if status.is_ok_and(|status| status.leader == Some(status.id)) {
-                    return self.leader_index.store(index, Relaxed);
-                }
-            }
-        };
-        let watchers = (0..self.replicas.len()).map(|index| Box::pin(watch_replica(index)));
-        tokio::select! {
-            _ = futures_util::future::select_all(watchers) => {}
-            _ = self.partition_detector.watch_leader(silent_index, caller) => {}
-        }
-    }
-
     /// Sends `request` to the leader, and repeats it after each retryable error.
     pub async fn call_leader<Request: ControlRequest>(
-        &self,
+        self: &Arc<Self>,
         request: &Request,
         call_timeout: Duration,
     ) -> Result<Request::Response, ClientError> {

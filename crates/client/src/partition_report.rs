@@ -27,7 +27,7 @@ use crate::leader_routes::{LeaderRoutes, PROBE_TIMEOUT};
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Who waits for the leader. Only the waits that stop or throttle writes are reported.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Caller {
     Writer,
     /// It changes its route as a writer does, but reports nothing.
@@ -96,10 +96,10 @@ impl PartitionDetector {
         if caller == Caller::Other || self.replicas.len() == 1 {
             return std::future::pending().await;
         }
+        let routes = &self.routes[leader_index];
         loop {
-            sleep(REPORT_INTERVAL).await;
             let channel = match caller.changes_route() {
-                true => self.routes[leader_index].get_channel(),
+                true => routes.get_channel(),
                 false => &self.replicas[leader_index],
             };
             let send_reports = async {
@@ -118,11 +118,13 @@ impl PartitionDetector {
                 biased;
                 reply = channel.call(&GetShardMapVersion {}) => {
                     if reply.is_ok() && start_time.elapsed() < PROBE_TIMEOUT {
-                        self.routes[leader_index].record_prompt_reply();
+                        routes.record_prompt_reply();
                     }
                 }
+                () = routes.wait_for_change(channel), if caller.changes_route() => {}
                 never = send_reports => return never,
             }
+            sleep(REPORT_INTERVAL).await;
         }
     }
 

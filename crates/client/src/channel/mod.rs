@@ -22,6 +22,7 @@ use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::change_version::ChangeVersion;
 use surgepage_protocol::frame::Frame;
 use surgepage_transport::{FrameSender, parse_reply};
+use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
 use self::connection::run_connection;
@@ -31,8 +32,13 @@ use crate::ClientError;
 /// A larger reply, such as a shard map, takes milliseconds to parse, which would stall reads.
 const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
 
+/// More handshakes at once would delay the probes of the leader until they report a partition.
+const MAX_CONCURRENT_HANDSHAKES: usize = 64;
+
 pub(crate) struct Channel {
     pub target: Target,
+    /// A writer holds one while it opens its own connection to `target`.
+    pub handshake_permits: Semaphore,
     state: Mutex<ChannelState>,
     /// The last pressure that a worker reported on the current connection.
     pressure: AtomicU8,
@@ -74,7 +80,12 @@ impl RequestState {
 
 impl Channel {
     pub fn new(target: Target) -> Arc<Self> {
-        Arc::new(Self { target, state: Mutex::default(), pressure: AtomicU8::new(0) })
+        Arc::new(Self {
+            target,
+            handshake_permits: Semaphore::new(MAX_CONCURRENT_HANDSHAKES),
+            state: Mutex::default(),
+            pressure: AtomicU8::new(0),
+        })
     }
 
     pub fn get_pressure(&self) -> u8 {

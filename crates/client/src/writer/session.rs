@@ -241,18 +241,27 @@ impl Session {
     /// outlasts a route change, until it stalls or gets a reply.
     async fn exchange_with_replica(
         &mut self,
-        log_service: &LogService,
+        log_service: &Arc<LogService>,
         replica_index: usize,
     ) -> Result<(), ClientError> {
         let routes = log_service.get_routes(replica_index);
         let channel = routes.get_channel();
         let (target, mut route_change) =
             (&channel.target, pin!(routes.wait_for_change(channel).fuse()));
-        let Connection { mut reader, sender, .. } = tokio::select! {
-            connection = target.connect() => connection?,
+        let connect = async {
+            let _permit = channel.handshake_permits.acquire().await;
+            // Another writer may have learned meanwhile that this replica does not lead.
+            if log_service.get_leader_index() != replica_index {
+                return Ok(None);
+            }
+            target.connect().await.map(Some)
+        };
+        let connection = tokio::select! {
+            connection = connect => connection?,
             () = log_service.wait_for_other_leader(replica_index, Caller::Writer) => return Ok(()),
             () = &mut route_change => return Ok(()),
         };
+        let Some(Connection { mut reader, sender, .. }) = connection else { return Ok(()) };
         let mut upload = UploadMonitor::default();
         let get_upload_state = |upload: &mut UploadMonitor, reader: &FrameReader| {
             upload.sample_state(reader).map_err(|error| target.convert_error(error))

@@ -3,6 +3,7 @@
 mod appends;
 mod epochs;
 mod leases;
+mod many_writers;
 mod reads;
 mod scheduling;
 mod subscriptions;
