@@ -47,6 +47,12 @@ pub enum DirectoryError {
          Restore {IDENTITY_FILE}, or move the directory aside, since it may be the last copy"
     )]
     MissingIdentity { path: PathBuf, file_name: String },
+    /// The node could not free space on this file system.
+    #[error(
+        "the file system of data directory {path} {cause}, so a full disk would stop writes for \
+         good. Use ext4 or XFS with blocks of 4 KiB"
+    )]
+    FileSystem { path: PathBuf, cause: String },
     /// The directory belongs to another cluster, node or release.
     #[error("data directory {path} has {key} {found}, but this node expects {expected}")]
     Mismatch { path: PathBuf, key: &'static str, found: String, expected: String },

@@ -12,6 +12,7 @@ mod background;
 mod descriptors;
 mod directory;
 mod file;
+mod file_system;
 mod job;
 mod prefault;
 mod queue;
@@ -32,6 +33,7 @@ pub use background::{
 pub use descriptors::wait_for_descriptor;
 pub use directory::{DataDirectory, DirectoryError, DiskSpace, Identity, sync_directory};
 pub use file::{DiskFile, OpenFailure, Operation, is_memory_backed};
+pub use file_system::SpaceReuse;
 pub use prefault::Prefaulter;
 pub use queue::Disk;
 pub use read_ahead::ReadAhead;

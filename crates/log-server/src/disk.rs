@@ -4,13 +4,14 @@ use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
 
 use bytes::{BufMut, Bytes};
 use surgepage_config::{ClusterConfig, MIN_LOG_SIZE};
 use surgepage_disk::{
     AlignedBuffer, DataDirectory, DirectoryError, DiskFile, Identity, OpenFailure, Operation,
+    SpaceReuse,
 };
 use surgepage_log::storage::{BLOCK_BYTES, LogDisk, LogFile, MediaError, is_media_error};
 use surgepage_protocol::control::archive::MIRROR_DIRECTORY;
@@ -48,6 +49,8 @@ pub(crate) struct FileDisk {
     mark_file: Option<MarkFile>,
     max_log_bytes: u64,
     pub(crate) may_exceed_quota: AtomicBool,
+    /// Held from a check of the quota until the new file is listed with its length.
+    quota_lock: Mutex<()>,
     /// The file of the latest write, which stays open.
     written_file: Mutex<Option<(LogFile, DiskFile)>>,
 }
@@ -56,6 +59,7 @@ impl FileDisk {
     pub fn open(config: &ClusterConfig, id: ReplicaId) -> Result<Self, LogServerError> {
         let (path, identity) = describe_directory(config, id)?;
         let directory = DataDirectory::open(path, &identity)?;
+        directory.check_file_system(SpaceReuse::Overwrites)?;
         let mark_file = MarkFile::open(config, id, path)?;
         let max_log_bytes = config.max_log_size.map_or(u64::MAX, |size| size.as_u64());
         Ok(Self {
@@ -63,6 +67,7 @@ impl FileDisk {
             mark_file: Some(mark_file),
             max_log_bytes,
             may_exceed_quota: false.into(),
+            quota_lock: Mutex::default(),
             written_file: None.into(),
         })
     }
@@ -78,6 +83,7 @@ impl FileDisk {
             mark_file: None,
             max_log_bytes: 0,
             may_exceed_quota: false.into(),
+            quota_lock: Mutex::default(),
             written_file: None.into(),
         })
     }
@@ -96,18 +102,41 @@ impl FileDisk {
         Ok(())
     }
 
-    /// Returns how many bytes all segment files together may have.
-    pub(crate) fn compute_capacity(&self, segment_bytes: usize) -> io::Result<u64> {
-        let allocated_bytes = (self.list_segment_files()?.len() * segment_bytes) as u64;
-        let quota_bytes =
-            self.max_log_bytes.saturating_sub(measure_objects(self.directory.get_path()));
-        Ok((allocated_bytes + self.directory.get_disk_space()?.free_bytes)
-            .min(quota_bytes.max(MIN_LOG_SIZE.0)))
+    /// Returns what `max_log_size` leaves for the segment files, beside the copied objects and
+    /// `new_object_bytes` more.
+    fn compute_segment_quota(&self, new_object_bytes: u64) -> u64 {
+        if self.max_log_bytes == u64::MAX {
+            return u64::MAX;
+        }
+        let object_bytes = measure_objects(self.directory.get_path()) + new_object_bytes;
+        self.max_log_bytes.saturating_sub(object_bytes).max(MIN_LOG_SIZE.0)
     }
 
-    /// Returns whether the segment files take more than `max_log_size`.
-    pub(crate) fn exceeds_quota(&self, segment_bytes: usize) -> io::Result<bool> {
-        Ok((self.list_segment_files()?.len() * segment_bytes) as u64 > self.max_log_bytes)
+    fn measure_segment_files(&self, segment_bytes: usize) -> io::Result<u64> {
+        Ok((self.list_segment_files()?.len() * segment_bytes) as u64)
+    }
+
+    /// Returns how many bytes all segment files together may have.
+    pub(crate) fn compute_capacity(&self, segment_bytes: usize) -> io::Result<u64> {
+        let allocated_bytes = self.measure_segment_files(segment_bytes)?;
+        let free_bytes = self.directory.get_disk_space()?.free_bytes;
+        Ok((allocated_bytes + free_bytes).min(self.compute_segment_quota(0)))
+    }
+
+    /// Returns whether the segment files, the copied objects and `new_object_bytes` more take over
+    /// `max_log_size`.
+    pub(crate) fn exceeds_quota(
+        &self,
+        segment_bytes: usize,
+        new_object_bytes: u64,
+    ) -> io::Result<bool> {
+        Ok(self.measure_segment_files(segment_bytes)?
+            > self.compute_segment_quota(new_object_bytes))
+    }
+
+    /// Keeps other threads from creating or renaming a file that counts towards the quota.
+    pub(crate) fn lock_quota(&self) -> MutexGuard<'_, ()> {
+        self.quota_lock.lock().expect("no holder panics")
     }
 
     fn get_path(&self, file: LogFile) -> PathBuf {
@@ -194,15 +223,18 @@ impl LogDisk for FileDisk {
     }
 
     fn allocate_file(&self, file: LogFile, byte_count: usize) -> io::Result<()> {
+        let guard = self.lock_quota();
         if file != LogFile::Vote
             && self.max_log_bytes != u64::MAX
             && !self.may_exceed_quota.load(Relaxed)
             && !fs::exists(self.get_path(file))?
-            && ((self.list_segment_files()?.len() + 1) * byte_count) as u64 > self.max_log_bytes
+            && self.measure_segment_files(byte_count)? + byte_count as u64
+                > self.compute_segment_quota(0)
         {
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
         let handle = DiskFile::open(&self.get_path(file))?;
+        drop(guard);
         handle.run_operation(Operation::Allocate(byte_count as u64), 0, &mut [])?;
         handle.run_operation(Operation::Sync, 0, &mut [])
     }

@@ -37,7 +37,7 @@ pub(crate) async fn run_maintenance(handle: &LogHandle) -> io::Error {
                 }
                 let capacity_bytes = node.disk.compute_capacity(Limits::default().segment_bytes)?;
                 node.gauges.capacity_bytes.store(capacity_bytes, Relaxed);
-                if node.disk.exceeds_quota(Limits::default().segment_bytes)? {
+                if node.disk.exceeds_quota(Limits::default().segment_bytes, 0)? {
                     node.storage.remove_spare_file()?;
                 }
             }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use surgepage_config::{ClusterConfig, PageServerConfig};
-use surgepage_disk::{DataDirectory, Identity};
+use surgepage_disk::{DataDirectory, Identity, SpaceReuse};
 use surgepage_protocol::shard::ShardMap;
 
 use crate::ServerError;
@@ -78,6 +78,7 @@ pub(crate) fn open_data_directory(
     let node = format!("page-server:{}", server.id);
     let identity = Identity { format_version: FORMAT_VERSION, cluster_id: config.cluster_id, node };
     let directory = DataDirectory::open(&server.data_directory, &identity)?;
+    directory.check_file_system(SpaceReuse::OverwritesAndHoles)?;
     let expected = ServerMetadata {
         record_format: config.record_format.clone(),
         shard_count: config.shard_count,

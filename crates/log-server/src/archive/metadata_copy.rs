@@ -154,7 +154,7 @@ async fn update_directory(
             io::Error::other(format!("{name} does not fit in half of the log's space"))
         })?;
         let directory = directory.clone();
-        handle.run_blocking(move |_| directory.write_file(&name, &contents)).await?;
+        handle.run_blocking(move |node| directory.store_object(node, &name, &contents)).await?;
     }
     result
 }

@@ -66,7 +66,7 @@ impl<'a> Mirror<'a> {
                 tracing::warn!(max_bytes, "the log has no space for the import's metadata");
                 return self.directory.delete_files();
             }
-            self.directory.write_file(name, &contents)?;
+            self.directory.store_object(&self.handle.0, name, &contents)?;
         }
         Ok(())
     }

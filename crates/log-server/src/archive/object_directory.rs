@@ -13,6 +13,7 @@ use surgepage_format::compute_checksum;
 use surgepage_log::Limits;
 
 use crate::disk::{FileDisk, measure_objects};
+use crate::handle::LogNode;
 
 const TEMPORARY_FILE_NAME: &str = ".incomplete";
 /// Replaces `/` in a file's name. No object's name contains it.
@@ -63,22 +64,59 @@ impl ObjectDirectory {
         }
     }
 
-    pub fn write_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.path)?;
-        sync_directory(&self.path.with_file_name(""))?;
-        let temporary_path = self.path.join(TEMPORARY_FILE_NAME);
+    /// Creates the temporary file with `byte_count` bytes, unless that would exceed `max_log_size`.
+    fn create_temporary_file(&self, disk: &FileDisk, byte_count: u64) -> io::Result<Option<File>> {
+        let _guard = disk.lock_quota();
         // The objects can contain a server's keys.
-        let mut file = File::options()
+        let file = File::options()
             .write(true)
             .create(true)
             .truncate(true)
             .mode(0o600)
-            .open(&temporary_path)?;
+            .open(self.path.join(TEMPORARY_FILE_NAME))?;
+        if disk.exceeds_quota(Limits::default().segment_bytes, byte_count)? {
+            return Ok(None);
+        }
+        file.set_len(byte_count)?;
+        Ok(Some(file))
+    }
+
+    /// Calls `free_space` for as long as the file would exceed `max_log_size`, until it returns false.
+    fn write_file(
+        &self,
+        disk: &FileDisk,
+        name: &str,
+        contents: &[u8],
+        free_space: impl Fn() -> io::Result<bool>,
+    ) -> io::Result<()> {
+        fs::create_dir_all(&self.path)?;
+        sync_directory(&self.path.with_file_name(""))?;
+        let checksum = compute_checksum(contents).to_le_bytes();
+        let byte_count = (contents.len() + checksum.len()) as u64;
+        let mut file = loop {
+            if let Some(file) = self.create_temporary_file(disk, byte_count)? {
+                break file;
+            } else if !free_space()? {
+                let reason = format!("the log leaves no room for {name} within max_log_size");
+                return Err(io::Error::new(io::ErrorKind::QuotaExceeded, reason));
+            }
+        };
         file.write_all(contents)?;
-        file.write_all(&compute_checksum(contents).to_le_bytes())?;
+        file.write_all(&checksum)?;
         file.sync_all()?;
-        fs::rename(temporary_path, self.get_file_path(name))?;
+        // A concurrent listing could miss the file under both names.
+        let guard = disk.lock_quota();
+        fs::rename(self.path.join(TEMPORARY_FILE_NAME), self.get_file_path(name))?;
+        drop(guard);
         sync_directory(&self.path)
+    }
+
+    /// Like [`Self::write_file`], with the space of the log's spare files.
+    pub fn store_object(&self, node: &LogNode, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.write_file(&node.disk, name, contents, || {
+            let _guard = node.maintenance_lock.lock();
+            node.storage.remove_spare_file()
+        })
     }
 
     pub fn delete_file(&self, name: &str) -> io::Result<()> {
@@ -94,5 +132,45 @@ impl ObjectDirectory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surgepage_config::{ClusterConfig, LogReplicaConfig};
+    use surgepage_log::storage::{LogDisk, LogFile};
+    use surgepage_protocol::ReplicaId;
+
+    use super::*;
+    use crate::disk::METADATA_DIRECTORY;
+
+    #[test]
+    fn segments_and_objects_share_max_log_size_in_either_order() {
+        let (path, segment_bytes) = (tempfile::tempdir().unwrap(), Limits::default().segment_bytes);
+        let replica = LogReplicaConfig { data_directory: path.path().into(), ..Default::default() };
+        let mark_directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let config = ClusterConfig {
+            mark_directory: Some(mark_directory.path().into()),
+            log_replicas: vec![replica],
+            max_log_size: Some(MIN_LOG_SIZE + segment_bytes as u64),
+            ..Default::default()
+        };
+        let disk = FileDisk::open(&config, ReplicaId(0)).unwrap();
+        let directory = ObjectDirectory::new(&disk, METADATA_DIRECTORY);
+        // The quota counts every segment file in full.
+        for number in 0..7 {
+            File::create(path.path().join(LogFile::Segment(number).to_string())).unwrap();
+        }
+        let error = directory.write_file(&disk, "object", b"x", || Ok(false)).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::QuotaExceeded);
+
+        let remove_segment = || disk.remove_file(LogFile::Segment(6)).map(|()| true);
+        directory.write_file(&disk, "object", b"x", remove_segment).unwrap();
+        assert_eq!(directory.read_file("object").unwrap(), &b"x"[..]);
+        let error = disk.allocate_file(LogFile::Segment(6), segment_bytes).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::QuotaExceeded);
+
+        directory.delete_file("object").unwrap();
+        disk.allocate_file(LogFile::Segment(6), segment_bytes).unwrap();
     }
 }

@@ -85,13 +85,13 @@ impl LogStorage {
         self.lock_catalog().segments.back().is_some_and(|newest| newest.record.cluster_id.is_none())
     }
 
-    /// Removes one spare file, unless it is reserved.
-    pub fn remove_spare_file(&self) -> io::Result<()> {
+    /// Removes one spare file, unless it is reserved. Returns whether it has done so.
+    pub fn remove_spare_file(&self) -> io::Result<bool> {
         let mut catalog = self.lock_catalog();
         let is_surplus = catalog.spare_files.len() > RESERVED_FILE_COUNT;
         let file = catalog.spare_files.pop_if(|_| is_surplus);
         drop(catalog);
-        file.map_or(Ok(()), |file| self.disk.remove_file(file))
+        file.map_or(Ok(false), |file| self.disk.remove_file(file).map(|()| true))
     }
 
     /// Overwrites a damaged entry, and those after it in its segment, with another replica's copies.

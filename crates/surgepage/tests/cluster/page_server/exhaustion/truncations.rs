@@ -163,6 +163,20 @@ async fn truncation_frees_a_disk_that_was_filled_while_its_server_lagged() {
 }
 
 #[tokio::test]
+async fn new_directory_is_refused_where_a_truncation_could_free_no_space() {
+    let Some(disk) = mount_small_disk() else { return };
+    let scenario = start_on_disk(&disk, MIN_HISTORY).await;
+    scenario.cluster.kill(SERVER);
+    // Unlike btrfs, ramfs needs no root, and it has no `fallocate`.
+    let mut command = std::process::Command::new("mount");
+    assert!(command.args(["-t", "ramfs", "ramfs"]).arg(&disk).status().unwrap().success());
+    for _ in 0..2 {
+        let output = scenario.cluster.run_command(&["page-server", "--id", "0"]);
+        output.expect_error(1, "lacks O_TMPFILE, fallocate or hole punching");
+    }
+}
+
+#[tokio::test]
 async fn another_process_cannot_take_the_rest_of_a_used_reserve() {
     let Some(disk) = mount_small_disk() else { return };
     let mut scenario = start_with_large_file(&disk).await;
