@@ -34,6 +34,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(80);
 const MAX_QUEUE_BYTES: usize = 4 << 20;
 const TOTAL_QUEUE_BYTES: usize = 512 << 20;
 
+/// The bound on what one subscriber's share of a batch adds to its queue. It exceeds a batch's size.
+const MAX_BATCH_QUEUE_BYTES: usize = 32 << 20;
+
 type Subscribers = Vec<Subscriber<Target>>;
 
 #[derive(Clone)]
@@ -56,8 +59,16 @@ impl Subscriptions {
 
 /// Returns the unsent bytes above which a subscriber gets no more frames for now.
 fn get_queue_limit(handle: &LogHandle) -> usize {
-    let subscriber_count = handle.0.gauges.subscriber_count.load(Relaxed).max(1) as usize;
-    (TOTAL_QUEUE_BYTES / subscriber_count).min(MAX_QUEUE_BYTES)
+    get_queue_share(handle).min(MAX_QUEUE_BYTES)
+}
+
+/// Returns the unsent bytes above which a subscriber pauses even within a batch.
+fn get_pause_limit(handle: &LogHandle) -> usize {
+    get_queue_limit(handle) + get_queue_share(handle).min(MAX_BATCH_QUEUE_BYTES)
+}
+
+fn get_queue_share(handle: &LogHandle) -> usize {
+    TOTAL_QUEUE_BYTES / handle.0.gauges.subscriber_count.load(Relaxed).max(1) as usize
 }
 
 /// Creates a fan-out at the lowest position of `subscribers`, but not after `max_position`.
@@ -71,7 +82,11 @@ fn create_fanout(
         subscribers.iter().map(Subscriber::get_sent_position).fold(max_position, Ord::min);
     let mut fanout =
         Fanout::new(handle.0.format.clone(), handle.get_config().shard_count, position);
-    subscribers.into_iter().for_each(|subscriber| fanout.add_subscriber(subscriber));
+    for mut subscriber in subscribers {
+        subscriber.target.is_paused = false;
+        subscriber.resume_entries();
+        fanout.add_subscriber(subscriber);
+    }
     fanout
 }
 

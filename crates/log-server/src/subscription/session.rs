@@ -114,6 +114,7 @@ impl SubscriptionSession {
             SubscriptionGuard { handle, connection: connection.clone(), control: Arc::default() };
         let Origin { epoch, term } = lineage.get_newest_origin().unwrap_or_default();
         let target = Target {
+            handle: subscriptions.handle.clone(),
             connection: connection.clone(),
             control: guard.control.clone(),
             request_id,
@@ -121,6 +122,7 @@ impl SubscriptionSession {
             term: term.0.into(),
             sent_bytes: self.is_multiplexed.then_some(0),
             has_advanced: false,
+            is_paused: false,
             is_live: false,
             needs_images: self.is_outdated && shards.is_none(),
             backlog_limit: self.backlog_limit.clone(),

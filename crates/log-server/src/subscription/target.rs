@@ -17,7 +17,7 @@ use surgepage_protocol::{Epoch, ServiceError};
 use surgepage_transport::{BacklogLimit, FrameSender};
 use tokio::sync::mpsc;
 
-use super::Subscribers;
+use super::{Subscribers, get_pause_limit};
 use crate::LogHandle;
 
 /// A larger buffer is freed after its write.
@@ -74,6 +74,7 @@ pub(super) struct SubscriptionControl {
 
 /// The connection and the request to which a subscription's frames belong.
 pub(super) struct Target {
+    pub handle: LogHandle,
     pub connection: Arc<SubscriberConnection>,
     pub control: Arc<SubscriptionControl>,
     pub request_id: u64,
@@ -84,6 +85,8 @@ pub(super) struct Target {
     pub sent_bytes: Option<u64>,
     /// Whether a frame has advanced the position since the last heartbeat.
     pub has_advanced: bool,
+    /// Whether its fan-out skips it, so that it must continue in another.
+    pub is_paused: bool,
     /// Whether the caller's thread writes the frames. A catch-up cohort instead queues them, since
     /// one thread is too slow for the sockets of all partitions.
     pub is_live: bool,
@@ -105,7 +108,7 @@ impl Target {
 
     /// Returns whether the subscriber must get no more frames for now.
     pub fn is_full(&self, queue_limit: usize) -> bool {
-        self.exceeds_limits(queue_limit, WINDOW_BYTES)
+        self.is_paused || self.exceeds_limits(queue_limit, WINDOW_BYTES)
     }
 
     /// Returns whether the subscriber can take a substantial amount before it is full.
@@ -191,6 +194,11 @@ impl FrameTarget for Target {
         if !self.is_closed() {
             self.connection.sender.send_now(frame);
         }
+    }
+
+    fn pause_if_full(&mut self) -> bool {
+        self.is_paused = self.connection.sender.get_queued_bytes() > get_pause_limit(&self.handle);
+        self.is_paused
     }
 
     fn get_connection_id(&self) -> u64 {

@@ -1,6 +1,9 @@
 //! Splits each committed batch once, and routes its records to every subscriber of their shards.
 //!
 //! Each subscriber has its own position, so its frames are gap-free whoever joins or leaves.
+//!
+//! A batch can expand to many times its size for every subscriber. A split cannot be suspended, so a
+//! subscriber with a full queue pauses, and continues with another split of that batch.
 
 mod sink;
 #[cfg(test)]
@@ -10,7 +13,7 @@ use std::sync::Arc;
 
 use surgepage_format::{PageId, Position, RecordError, RecordFormat};
 use surgepage_protocol::page_changes::{PAGE_IDS_DIGEST, PageChangeEncoder};
-use surgepage_protocol::records::{RecordsFrame, RecordsHeader, encode_record_entry};
+use surgepage_protocol::records::{RecordsFrame, RecordsHeader, decode_entry, encode_record_entry};
 use surgepage_protocol::shard::{ShardId, ShardSet};
 
 use self::sink::{BatchSink, StagingArea, UNCONDITIONAL_ROUTE_COUNT};
@@ -45,6 +48,12 @@ pub trait FrameTarget {
 
     /// Writes the frames that the targets of this connection have buffered.
     fn flush_frames(&mut self) {}
+
+    /// Called after each full frame. If it returns true, the subscriber gets no more entries until
+    /// [`Subscriber::resume_entries`].
+    fn pause_if_full(&mut self) -> bool {
+        false
+    }
 }
 
 /// The fields that every subscriber's frames share.
@@ -69,7 +78,14 @@ pub struct Subscriber<Target> {
     /// If present, it takes the whole batches, and only their page ids are sent.
     page_ids: Option<Box<PageChangeEncoder>>,
     shard_set_digest: u64,
+    /// The end of the last frame.
     sent: Position,
+    /// Every entry up to here is sent. It passes `sent` only by a pause between partial frames.
+    position: Position,
+    /// How many entries after `position` to skip. It is `u64::MAX` during a pause.
+    skipped_entry_count: u64,
+    /// The last position in the partial frames since `sent`, and their count of its entries.
+    partial_entries: Option<(Position, u64)>,
     /// The next frame: room for its headers, and its entries so far.
     frame: Vec<u8>,
     last_entry_position: Position,
@@ -86,6 +102,9 @@ impl<Target: FrameTarget> Subscriber<Target> {
             page_ids: None,
             shard_set_digest,
             sent: start,
+            position: start,
+            skipped_entry_count: 0,
+            partial_entries: None,
             frame: vec![0; ENTRIES_OFFSET],
             last_entry_position: start,
         }
@@ -118,9 +137,20 @@ impl<Target: FrameTarget> Subscriber<Target> {
         Ok(())
     }
 
-    /// Returns the end of the last frame.
+    /// Returns the position up to which every entry is sent.
     pub fn get_sent_position(&self) -> Position {
-        self.sent
+        self.position
+    }
+
+    fn is_paused(&self) -> bool {
+        self.skipped_entry_count == u64::MAX
+    }
+
+    /// Ends a pause. Call it between two fan-outs.
+    pub fn resume_entries(&mut self) {
+        if self.is_paused() {
+            self.skipped_entry_count = self.partial_entries.map_or(0, |(_, count)| count);
+        }
     }
 
     /// Returns the buffer for an entry at `position`, or `None` if that is already sent.
@@ -130,11 +160,15 @@ impl<Target: FrameTarget> Subscriber<Target> {
         position: Position,
         progress: &LogProgress,
     ) -> Option<&mut Vec<u8>> {
-        if position <= self.sent {
+        if position <= self.position {
             return None;
         }
         if self.frame.len() >= ENTRIES_OFFSET + FULL_FRAME_BYTES {
             self.send_full_frame(position, progress);
+        }
+        if self.skipped_entry_count > 0 {
+            self.skipped_entry_count -= u64::from(!self.is_paused());
+            return None;
         }
         self.last_entry_position = position;
         Some(&mut self.frame)
@@ -145,13 +179,31 @@ impl<Target: FrameTarget> Subscriber<Target> {
     fn send_full_frame(&mut self, position: Position, progress: &LogProgress) {
         if position > self.last_entry_position {
             self.send_frame(self.last_entry_position, progress);
-            self.target.flush_frames();
         } else if self.frame.len() >= ENTRIES_OFFSET + PARTIAL_FRAME_BYTES
             && self.accepts_partial_frames
         {
+            self.count_partial_entries(position);
             self.send_frame(self.sent, progress);
-            self.target.flush_frames();
+        } else {
+            return;
         }
+        self.target.flush_frames();
+        if self.target.pause_if_full() {
+            self.skipped_entry_count = u64::MAX;
+            self.position = self.partial_entries.map_or(self.sent, |_| Position(position.0 - 1));
+        }
+    }
+
+    /// Adds the next frame's entries at `position` to `partial_entries`.
+    fn count_partial_entries(&mut self, position: Position) {
+        let earlier_entries = self.partial_entries.filter(|(last, _)| *last == position);
+        let mut count = earlier_entries.map_or(0, |(_, count)| count);
+        let mut entries = &self.frame[ENTRIES_OFFSET..];
+        while !entries.is_empty() {
+            let entry = decode_entry(&mut entries).expect("the fan-out has encoded the entry");
+            count += u64::from(entry.0 == position);
+        }
+        self.partial_entries = Some((position, count));
     }
 
     fn send_frame(&mut self, end: Position, progress: &LogProgress) {
@@ -170,7 +222,9 @@ impl<Target: FrameTarget> Subscriber<Target> {
         self.target.send_incomplete_frame(header, &mut self.frame);
         self.frame.truncate(ENTRIES_OFFSET);
         self.frame.shrink_to(MAX_RETAINED_BUFFER_BYTES);
-        self.sent = end;
+        if end > self.sent {
+            (self.sent, self.position, self.partial_entries) = (end, end, None);
+        }
     }
 }
 
@@ -217,9 +271,12 @@ impl<Target: FrameTarget> Fanout<Target> {
         self.router.subscribers.iter().map(|subscriber| &subscriber.target)
     }
 
-    /// Adds a subscriber, which must not be behind [`Self::get_position`].
+    /// Adds a subscriber, which must be paused, or not behind [`Self::get_position`].
     pub fn add_subscriber(&mut self, subscriber: Subscriber<Target>) {
-        assert!(subscriber.sent >= self.position, "the subscriber would miss records");
+        assert!(
+            subscriber.position >= self.position || subscriber.is_paused(),
+            "the subscriber would miss records"
+        );
         let (subscribers, id) =
             (&mut self.router.subscribers, subscriber.target.get_connection_id());
         let index = subscribers.partition_point(|other| other.target.get_connection_id() <= id);
@@ -284,17 +341,19 @@ impl<Target: FrameTarget> Fanout<Target> {
         Ok(())
     }
 
-    /// Sends every subscriber that is behind a frame up to [`Self::get_position`]. With
+    /// Sends every subscriber that is behind, and not paused, a frame up to [`Self::get_position`]. With
     /// `is_heartbeat`, the others get an empty frame.
     pub fn send_frames(&mut self, is_heartbeat: bool) {
         let groups = self.router.subscribers.chunk_by_mut(|left, right| {
             left.target.get_connection_id() == right.target.get_connection_id()
         });
         for group in groups {
-            for subscriber in
-                group.iter_mut().filter(|entry| is_heartbeat || entry.sent < self.position)
-            {
-                subscriber.send_frame(subscriber.sent.max(self.position), &self.router.progress);
+            for subscriber in group.iter_mut() {
+                if subscriber.position < self.position && !subscriber.is_paused() {
+                    subscriber.send_frame(self.position, &self.router.progress);
+                } else if is_heartbeat {
+                    subscriber.send_frame(subscriber.sent, &self.router.progress);
+                }
             }
             group[0].target.flush_frames();
         }

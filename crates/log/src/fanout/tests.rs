@@ -104,3 +104,115 @@ fn each_subscriber_gets_its_records_and_all_truncations_in_order() {
         }
     }
 }
+
+/// Each byte is a record with a page change, and its value times 100 truncations.
+struct ExpandingFormat;
+
+impl RecordFormat for ExpandingFormat {
+    fn split_batch(
+        &self,
+        start: Position,
+        batch: &[u8],
+        sink: &mut dyn RecordSink,
+    ) -> Result<(), RecordError> {
+        for (offset, &value) in (1..).zip(batch) {
+            sink.push_record(
+                PageId::new((start.0 + offset).into(), 0),
+                start + offset,
+                &[&[value]],
+            );
+            for file in (0..100 * u128::from(value)).map(FileId) {
+                let truncation = Truncation { first_file: file, last_file: file, block_count: 0 };
+                sink.push_truncation(start + offset, truncation);
+            }
+        }
+        Ok(())
+    }
+
+    fn describe_record(&self, _: &[u8]) -> RecordTraits {
+        unreachable!()
+    }
+
+    fn apply_record(
+        &self,
+        _: PageId,
+        _: Position,
+        _: &[u8],
+        _: &mut Page,
+    ) -> Result<(), RedoError> {
+        unreachable!()
+    }
+}
+
+/// A target whose socket takes nothing until the test resets `queued_bytes`.
+#[derive(Default)]
+struct QueuedTarget {
+    checked: CheckedTarget,
+    end: Position,
+    partial_entries: Vec<u8>,
+    queued_bytes: usize,
+    max_queued_bytes: usize,
+}
+
+impl FrameTarget for QueuedTarget {
+    fn send_frame(&mut self, frame: &RecordsFrame<'_>) {
+        let RecordsHeader { start, end, .. } = frame.header;
+        assert_eq!(std::mem::replace(&mut self.end, end), start);
+        self.queued_bytes += frame.entries.len();
+        self.partial_entries.extend(frame.entries);
+        if end > start {
+            let mut entries = &self.partial_entries[..];
+            while !entries.is_empty() {
+                assert!((start + 1..=end).contains(&decode_entry(&mut entries).unwrap().0));
+            }
+            self.checked.received_entries.append(&mut self.partial_entries);
+        }
+    }
+
+    fn pause_if_full(&mut self) -> bool {
+        self.queued_bytes > self.max_queued_bytes
+    }
+}
+
+#[test]
+fn subscriber_pauses_within_a_batch_and_later_gets_each_entry_once() {
+    const BATCH_BYTES: usize = 4;
+    for seed in 0..5 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let log = Vec::from_iter((0..16).map(|_| [0, 1, 20, 255][random.usize(..4)]));
+        let mut subscribers = Vec::from_iter((0..4).map(|index| {
+            let shards =
+                ShardSet((0..SHARD_COUNT).filter(|_| random.bool()).map(ShardId).collect());
+            let mut checked = CheckedTarget { shards: shards.clone(), ..Default::default() };
+            ExpandingFormat.split_batch(Position(0), &log, &mut checked).unwrap();
+            let max_queued_bytes = index * PARTIAL_FRAME_BYTES;
+            let target = QueuedTarget { checked, max_queued_bytes, ..Default::default() };
+            let subscriber = Subscriber::new(target, Position(0), Some(shards));
+            Subscriber { accepts_partial_frames: index != 1, ..subscriber }
+        }));
+        while let Some(position) = (subscribers.iter().map(Subscriber::get_sent_position).min())
+            .filter(|position| position.0 < log.len() as u64)
+        {
+            let mut fanout = Fanout::new(Arc::new(ExpandingFormat), SHARD_COUNT, position);
+            for mut subscriber in subscribers {
+                subscriber.target.queued_bytes = 0;
+                subscriber.resume_entries();
+                fanout.add_subscriber(subscriber);
+            }
+            // A step may end before the batch of a subscriber's pause.
+            let batch_count = position.0 as usize / BATCH_BYTES + random.usize(..3);
+            for (index, batch) in log.chunks(BATCH_BYTES).enumerate().take(batch_count) {
+                fanout.push_batch(Position((index * BATCH_BYTES) as u64), batch).unwrap();
+            }
+            fanout.send_frames(true);
+            subscribers = fanout.remove_subscribers(|_| true);
+            for Subscriber { target, .. } in subscribers.iter().filter(|s| s.accepts_partial_frames)
+            {
+                assert!(target.queued_bytes < target.max_queued_bytes + PARTIAL_FRAME_BYTES + 100);
+            }
+        }
+        for Subscriber { target: QueuedTarget { checked, .. }, .. } in subscribers {
+            assert!(checked.received_entries == checked.expected_entries, "seed {seed}");
+        }
+    }
+}

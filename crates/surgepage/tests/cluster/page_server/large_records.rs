@@ -109,6 +109,30 @@ async fn commit_that_drops_1_600_000_relations_is_applied_within_the_memory_limi
 }
 
 #[tokio::test]
+async fn replica_queues_only_a_part_of_a_commit_that_drops_1_600_000_relations() {
+    let layout = ClusterLayout { log_replica_count: 1, page_server_count: 4, ..Default::default() };
+    let cluster = TestCluster::start_with(layout, |config| {
+        config.record_format = "postgres".to_owned();
+        config.start_position = Position(SEGMENT_BYTES);
+        config.no_archive = true;
+    });
+    let Scenario { client, writer, cluster: _cluster, .. } = Scenario::connect(cluster.await).await;
+    let mut wal = WalEncoder::default();
+    wal.push_commit(&Vec::from_iter(1..=1_600_000));
+    let end = writer.append(wal.bytes).await.unwrap().end;
+    let usage = wait_until("every worker has the commit", async || {
+        let mut status = client.get_cluster_status().await;
+        let servers = status.page_servers.into_iter().filter_map(|server| server.status);
+        let workers = servers.flat_map(|server| server.workers);
+        let usage = status.log_replicas.remove(0).status?.process;
+        (workers.filter(|worker| worker.received == end).count() == 4).then_some(usage)
+    })
+    .await;
+    // The entries take 77 MB for each worker.
+    assert!(usage.peak_memory_bytes < 4 * 77_000_000, "{usage:?}");
+}
+
+#[tokio::test]
 async fn zeroed_wal_page_without_a_segment_switch_is_refused() {
     let layout = ClusterLayout { log_replica_count: 1, page_server_count: 1, ..Default::default() };
     let cluster = TestCluster::start_with(layout, |config| {
