@@ -11,6 +11,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Consensus: our own Raft core, and the stale-disk rule](design/log/log-consensus.md)
 - [Replica addresses as log state, and one gate](design/log/replica-addresses.md)
 - [The log's segment format](design/log/log-segments.md)
+- [Sessions in each segment's snapshot](design/log/session-snapshots.md)
 - [Telling a lost log file from a trim](design/log/log-file-loss.md)
 - [Who may begin a log](design/log/log-creation.md)
 - [Late evidence of lost records stops the log](design/log/late-evidence-of-loss.md)

@@ -1,13 +1,11 @@
-"""Open bugs of `clients limit`."""
+"""Caps of `clients limit` whose test waits for long."""
 
 import pytest
-from expected_failure import check_promise, known_issue
 from local_cluster import Cluster
 
 from surgepage import Batch
 
 
-@known_issue
 def test_cap_of_a_program_applies_beside_a_higher_cap_of_its_host(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -25,4 +23,4 @@ def test_cap_of_a_program_applies_beside_a_higher_cap_of_its_host(
                 writer.submit(batch).wait(30)
         except TimeoutError:
             return
-        check_promise(False, "1 MiB is saved within 120 s under a cap of 1 kB/s")
+        pytest.fail("1 MiB is saved within 120 s under a cap of 1 kB/s")

@@ -152,6 +152,17 @@ impl BatchChecksums {
         self.checksums.push_front(checksum);
     }
 
+    /// Returns the last sequence number, and 4 bytes for each checksum.
+    pub fn encode_checksums(&self) -> (u64, Bytes) {
+        let words = Vec::from_iter(self.checksums.iter().map(|checksum| checksum.to_le_bytes()));
+        (self.last_sequence, words.into_flattened().into())
+    }
+
+    pub fn decode_checksums((last_sequence, bytes): (u64, Bytes)) -> Self {
+        let checksums = bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+        Self { last_sequence, checksums }
+    }
+
     pub fn find_checksum(&self, sequence: u64) -> Option<u32> {
         self.checksums.get(self.last_sequence.checked_sub(sequence)? as usize).copied()
     }
@@ -199,13 +210,13 @@ impl Annotations {
         name.unwrap_or_else(|| format!("writer:{writer}"))
     }
 
-    /// Returns the most specific of the caps on `client_name` that `select` picks, with its name.
-    pub fn find_cap(
+    /// Iterates over the caps on `client_name` that `select` picks, with their names. All apply.
+    pub fn iterate_caps(
         &self,
         client_name: &str,
         select: fn(&ClientLimit) -> Option<NonZeroU64>,
-    ) -> Option<(&str, NonZeroU64)> {
-        list_limit_names(client_name).find_map(|name| {
+    ) -> impl Iterator<Item = (&str, NonZeroU64)> {
+        list_limit_names(client_name).filter_map(move |name| {
             let (name, limit) = self.client_limits.get_key_value(name)?;
             Some((name.as_str(), select(limit)?))
         })

@@ -4,6 +4,8 @@
 //! the log, so applying one cannot fail. A snapshot of the state starts each segment, which keeps
 //! the deduplication table across trimming.
 
+mod snapshot;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -42,8 +44,10 @@ struct Session {
 
 /// The state after a prefix of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct LogState {
-    /// The index of the prefix's last entry.
+    /// The index of the prefix's last entry. A snapshot has it before the other fields.
+    #[serde(skip)]
     pub(crate) index: u64,
     /// No reader or lease needs an older position. It never passes a lease.
     pub horizon: Position,

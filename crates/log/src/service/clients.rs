@@ -31,8 +31,8 @@ struct Reporter {
     report_time: Duration,
     slow_reads: SlowRequests,
     slow_server: Option<ServerId>,
-    /// The fraction of its read cap that the last division gave it.
-    read_share: Option<f64>,
+    /// The fraction of each of its read caps that the last division gave it, by the cap's name.
+    read_shares: BTreeMap<String, f64>,
     /// The rate that the reply to its last report allowed.
     allowed_pages_per_second: Option<f64>,
 }
@@ -40,6 +40,18 @@ struct Reporter {
 impl Reporter {
     fn compute_rate(&self, count: u64) -> f64 {
         count as f64 * 1e6 / self.report.interval_micros.max(1) as f64
+    }
+
+    /// Returns the fraction of a cap of `cap_rate` that it asks for.
+    fn compute_demand(&self, cap_rate: f64, annotations: &Annotations) -> f64 {
+        let ReportClient { name, counters, is_read_limited, waiting_page_count, .. } = &self.report;
+        // A first read counts as one second's demand.
+        let rate = self.compute_rate(counters.pages_read) + *waiting_page_count as f64;
+        let demand = (rate / cap_rate).max((*is_read_limited).into());
+        // It cannot use more than its share of a cap that is already divided.
+        iterate_read_caps(annotations, name)
+            .filter_map(|(name, rate)| Some(rate * self.read_shares.get(name)? / cap_rate))
+            .fold(demand, f64::min)
     }
 
     /// Returns whether it completed reads, but at under half of its allowed rate. Such a sender may
@@ -87,9 +99,12 @@ fn divide_cap(demands: Vec<f64>) -> impl Iterator<Item = f64> {
     demands.into_iter().map(move |demand| compute_share(demand).max(1.0 / count))
 }
 
-fn find_read_cap<'a>(annotations: &'a Annotations, name: &str) -> Option<(&'a str, f64)> {
-    let cap = annotations.find_cap(name, |limit| limit.read_pages_per_second);
-    cap.map(|(cap_name, rate)| (cap_name, rate.get() as f64))
+fn iterate_read_caps<'a>(
+    annotations: &'a Annotations,
+    name: &str,
+) -> impl Iterator<Item = (&'a str, f64)> {
+    let caps = annotations.iterate_caps(name, |limit| limit.read_pages_per_second);
+    caps.map(|(cap_name, rate)| (cap_name, rate.get() as f64))
 }
 
 pub(super) fn propose_limit(
@@ -122,7 +137,8 @@ impl ClientReports {
     ) -> Result<ReadAllowance, ServiceError> {
         validate_client_name(&report.name)?;
         self.totals.add_counters(&report.counters);
-        let (cap, reporter_id) = (find_read_cap(annotations, &report.name), report.reporter_id);
+        let caps = Vec::from_iter(iterate_read_caps(annotations, &report.name));
+        let reporter_id = report.reporter_id;
         if self.reporters.len() < MAX_REPORTERS || self.reporters.contains_key(&report.reporter_id)
         {
             let reporter = self.reporters.entry(report.reporter_id).or_default();
@@ -130,14 +146,16 @@ impl ClientReports {
             reporter.slow_server = report.slow_server.or(reporter.slow_server);
             (reporter.report, reporter.report_time) = (report, now);
             reporter.report.is_read_limited &= !reporter.is_light_reader();
-            if reporter.read_share.is_none() && cap.is_some() {
+            if caps.iter().any(|(name, _)| !reporter.read_shares.contains_key(*name)) {
                 self.update_shares(now, annotations);
             }
         }
         let reporter = self.reporters.get_mut(&reporter_id);
-        let share = reporter.as_ref().and_then(|reporter| reporter.read_share);
-        let pages_per_second =
-            cap.map(|(_, rate)| rate * share.unwrap_or(1.0 / MAX_REPORTERS as f64));
+        let compute_allowance = |(name, rate): (&str, f64)| {
+            let share = reporter.as_ref().and_then(|reporter| reporter.read_shares.get(name));
+            rate * share.copied().unwrap_or(1.0 / MAX_REPORTERS as f64)
+        };
+        let pages_per_second = caps.into_iter().map(compute_allowance).reduce(f64::min);
         if let Some(reporter) = reporter {
             reporter.allowed_pages_per_second = pages_per_second;
         }
@@ -147,24 +165,20 @@ impl ClientReports {
     /// Forgets silent senders, and divides the read caps by the latest reports.
     pub fn update_shares(&mut self, now: Duration, annotations: &Annotations) {
         self.reporters.retain(|_, reporter| now < reporter.report_time + REPORTER_TIMEOUT);
-        let mut senders: BTreeMap<&str, (Vec<&mut Reporter>, Vec<f64>)> = BTreeMap::new();
-        for reporter in self.reporters.values_mut() {
-            reporter.read_share = None;
-            let ReportClient { name, counters, is_read_limited, waiting_page_count, .. } =
-                &reporter.report;
-            if let Some((cap_name, rate)) = find_read_cap(annotations, name) {
-                // A first read counts as one second's demand.
-                let usage = (reporter.compute_rate(counters.pages_read)
-                    + *waiting_page_count as f64)
-                    / rate;
-                let (reporters, demands) = senders.entry(cap_name).or_default();
-                demands.push(usage.max((*is_read_limited).into()));
-                reporters.push(reporter);
+        let mut reporters = Vec::from_iter(self.reporters.values_mut());
+        let mut caps: BTreeMap<&str, (f64, Vec<usize>)> = BTreeMap::new();
+        for (index, reporter) in reporters.iter_mut().enumerate() {
+            reporter.read_shares.clear();
+            for (name, rate) in iterate_read_caps(annotations, &reporter.report.name) {
+                caps.entry(name).or_insert((rate, Vec::new())).1.push(index);
             }
         }
-        for (reporters, demands) in senders.into_values() {
-            for (reporter, share) in reporters.into_iter().zip(divide_cap(demands)) {
-                reporter.read_share = Some(share);
+        // A name follows its prefixes, so the more specific caps are divided first.
+        for (name, (rate, indexes)) in caps.into_iter().rev() {
+            let demands =
+                indexes.iter().map(|&index| reporters[index].compute_demand(rate, annotations));
+            for (share, index) in divide_cap(demands.collect()).zip(indexes) {
+                reporters[index].read_shares.insert(name.to_owned(), share);
             }
         }
     }
@@ -209,7 +223,8 @@ impl ClientReports {
             clients.entry(name).or_default();
         }
         let finish_entry = |(name, (entry, counters)): (&str, (ClientEntry, ClientCounters))| {
-            let find_rate = |select| annotations.find_cap(name, select).map(|(_, rate)| rate);
+            let find_rate =
+                |select| annotations.iterate_caps(name, select).map(|(_, rate)| rate).min();
             let [read_p99_ms, commit_p99_ms] = [&counters.read_latency, &counters.commit_latency]
                 .map(LatencyHistogram::estimate_p99_millis);
             let limit = ClientLimit {

@@ -350,7 +350,9 @@ fn resend_that_cannot_be_compared_ends_its_session() {
     let (mut replica, append) = start_leader();
     send_request(&mut replica, Request::Append(append.clone())).unwrap();
     let mut replica = restart_leader(&replica, |state| {
-        // An earlier release has no such member.
+        // An earlier release has neither the packed sessions of version 4 nor such a member.
+        let version = surgepage_protocol::ProtocolVersion::V0_3;
+        state.apply_control(ControlCommand::Annotate(Annotation::ClusterVersion(version)));
         let mut snapshot = crate::encode_postcard(state);
         let offset = snapshot.windows(15).position(|name| name == b"batch_checksums").unwrap();
         snapshot[offset] = b'_';

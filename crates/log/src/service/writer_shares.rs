@@ -75,8 +75,8 @@ pub(super) struct SessionLoad {
     has_been_heavy: bool,
     /// When it last appended, or its appends began to be held.
     progress_time: Duration,
-    /// Its key in [`WriterShares::caps`].
-    cap_name: Option<String>,
+    /// Its keys in [`WriterShares::caps`].
+    cap_names: Vec<String>,
     held_appends: VecDeque<(RequestToken, Append)>,
     held_bytes: usize,
 }
@@ -111,9 +111,10 @@ pub(super) struct WriterShares {
     interval_start: Duration,
 }
 
-fn find_cap_name(state: &LogState, client_name: &str) -> Option<String> {
-    let cap = state.get_annotations().find_cap(client_name, |limit| limit.write_bytes_per_second);
-    cap.map(|(name, _)| name.to_owned())
+fn list_cap_names(state: &LogState, client_name: &str) -> Vec<String> {
+    let caps =
+        state.get_annotations().iterate_caps(client_name, |limit| limit.write_bytes_per_second);
+    caps.map(|(name, _)| name.to_owned()).collect()
 }
 
 impl WriterShares {
@@ -133,7 +134,7 @@ impl WriterShares {
         });
         self.caps = buckets.collect();
         for session in self.sessions.values_mut() {
-            session.cap_name = find_cap_name(state, &session.client_name);
+            session.cap_names = list_cap_names(state, &session.client_name);
         }
     }
 
@@ -152,24 +153,31 @@ impl WriterShares {
                 || session.is_above(self.bulk_threshold)
                 || session.lead.is_some()
                 || !self.get_cap_delay(now, session).is_zero()
-                || self.iter_cap_holders(session).next().is_some()
+                || self.iter_cap_holders(now, session).next().is_some()
         })
     }
 
-    /// Returns the sessions that have held appends, and the same cap as `session`.
-    fn iter_cap_holders(&self, session: &SessionLoad) -> impl Iterator<Item = &SessionLoad> {
-        let writers = session.cap_name.iter().flat_map(|_| &self.holding_writers);
-        writers
-            .map(|writer| &self.sessions[writer])
-            .filter(|other| other.cap_name == session.cap_name)
+    /// Returns the sessions with held appends that share a cap with `session`, and wait for no other.
+    fn iter_cap_holders(
+        &self,
+        now: Duration,
+        session: &SessionLoad,
+    ) -> impl Iterator<Item = &SessionLoad> {
+        let writers = session.cap_names.first().into_iter().flat_map(|_| &self.holding_writers);
+        writers.map(|writer| &self.sessions[writer]).filter(move |other| {
+            let is_shared = |name: &String| session.cap_names.contains(name);
+            let is_available = |name: &String| self.get_wait_time(now, name).is_zero();
+            other.cap_names.iter().any(is_shared)
+                && other.cap_names.iter().all(|name| is_shared(name) || is_available(name))
+        })
     }
 
     /// A new session is the lightest, so it must not overtake those that already wait for its cap.
-    fn is_waiting_for_turn(&self, session: &SessionLoad) -> bool {
+    fn is_waiting_for_turn(&self, now: Duration, session: &SessionLoad) -> bool {
         session.lead.is_some()
             || (session.recent_bytes == 0.0
                 && self
-                    .iter_cap_holders(session)
+                    .iter_cap_holders(now, session)
                     .any(|other| other.progress_time < session.progress_time))
     }
 
@@ -199,7 +207,7 @@ impl WriterShares {
         let (writer, session) = sessions
             .filter(|(writer, session)| {
                 self.get_cap_delay(now, session).is_zero()
-                    && !self.is_waiting_for_turn(session)
+                    && !self.is_waiting_for_turn(now, session)
                     && is_ready(*writer)
             })
             .min_by(|(_, left), (_, right)| left.recent_bytes.total_cmp(&right.recent_bytes))?;
@@ -249,8 +257,8 @@ impl WriterShares {
         self.sessions.entry(writer).or_insert_with(|| {
             self.bulk_threshold = self.next_bulk_threshold;
             let client_name = state.get_annotations().get_client_name(writer);
-            let cap_name = find_cap_name(state, &client_name);
-            SessionLoad { client_name, cap_name, progress_time: now, ..SessionLoad::default() }
+            let cap_names = list_cap_names(state, &client_name);
+            SessionLoad { client_name, cap_names, progress_time: now, ..SessionLoad::default() }
         });
     }
 
@@ -259,7 +267,7 @@ impl WriterShares {
         if !self.caps.is_empty()
             && !self.sessions.contains_key(&writer)
             && state.may_append(writer)
-            && find_cap_name(state, &state.get_annotations().get_client_name(writer)).is_some()
+            && !list_cap_names(state, &state.get_annotations().get_client_name(writer)).is_empty()
         {
             self.add_session(now, writer, state);
         }
@@ -297,8 +305,10 @@ impl WriterShares {
             });
             session.tick_bytes = 0;
         }
-        if let Some(bucket) = session.cap_name.as_ref().and_then(|name| self.caps.get_mut(name)) {
-            bucket.charge_tokens(now, byte_count as f64);
+        for name in &session.cap_names {
+            if let Some(bucket) = self.caps.get_mut(name) {
+                bucket.charge_tokens(now, byte_count as f64);
+            }
         }
     }
 
@@ -309,7 +319,7 @@ impl WriterShares {
         let (mut byte_counts, mut has_brief_session) = (Vec::new(), false);
         for (writer, session) in &mut self.sessions {
             if !session.held_appends.is_empty()
-                && session.cap_name.is_none()
+                && session.cap_names.is_empty()
                 && session.is_above(self.bulk_threshold)
             {
                 session.interval_bulk_delay += elapsed;
@@ -359,7 +369,11 @@ impl WriterShares {
     }
 
     fn get_cap_delay(&self, now: Duration, session: &SessionLoad) -> Duration {
-        let bucket = session.cap_name.as_ref().and_then(|name| self.caps.get(name));
-        bucket.map_or(Duration::ZERO, |bucket| bucket.get_wait_time(now))
+        let delays = session.cap_names.iter().map(|name| self.get_wait_time(now, name));
+        delays.max().unwrap_or_default()
+    }
+
+    fn get_wait_time(&self, now: Duration, cap_name: &str) -> Duration {
+        self.caps.get(cap_name).map_or(Duration::ZERO, |bucket| bucket.get_wait_time(now))
     }
 }

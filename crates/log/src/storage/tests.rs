@@ -118,6 +118,10 @@ fn resent_batch_is_not_acknowledged_if_an_earlier_release_has_trimmed_it() {
 #[should_panic(expected = "known issue: idle sessions enlarge every segment's snapshot")]
 fn snapshot_with_a_full_table_of_idle_sessions_is_no_larger_than_a_large_batch() {
     let mut state = LogState::new(Position(0));
+    let version = surgepage_protocol::ProtocolVersion::CURRENT;
+    state.apply_control(ControlCommand::Annotate(crate::annotations::Annotation::ClusterVersion(
+        version,
+    )));
     let mut start = Position(1 << 36);
     for writer in (1..=crate::MAX_SESSIONS as u64).map(WriterId) {
         state.apply_control(ControlCommand::OpenWriter { writer, is_exclusive: false });

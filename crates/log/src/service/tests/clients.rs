@@ -210,6 +210,30 @@ fn write_cap_holds_until_it_is_removed() {
 }
 
 #[test]
+fn lowest_write_cap_applies_whichever_name_has_it() {
+    for (program_rate, host_rate) in [(2_000_000, 1 << 30), (1 << 30, 2_000_000)] {
+        let mut scenario = Scenario::new(1 << 40);
+        send_request(&mut scenario.replica, build_limit("loader", program_rate, 0)).unwrap();
+        send_request(&mut scenario.replica, build_limit("loader@host", host_rate, 0)).unwrap();
+        scenario.run_for_millis(1000);
+        assert!((2_000_000..2_300_000).contains(&scenario.bulk_bytes), "{}", scenario.bulk_bytes);
+    }
+}
+
+#[test]
+fn every_read_cap_applies_and_a_lower_one_leaves_its_share_to_others() {
+    let (mut replica, _) = start_leader();
+    for id in 1..=2 {
+        assert_eq!(report_reads(&mut replica, id, 5000, 1), None);
+    }
+    for (name, rate) in [("reader", 1024), ("reader@host", 1 << 20), ("reader@host:1", 128)] {
+        send_request(&mut replica, build_limit(name, 0, rate)).unwrap();
+    }
+    assert_eq!(report_reads(&mut replica, 1, 5000, 1), Some(128.0));
+    assert_eq!(report_reads(&mut replica, 2, 5000, 1), Some(896.0));
+}
+
+#[test]
 fn batch_above_a_second_of_the_cap_is_saved_after_refusals() {
     let mut scenario = Scenario::new(1 << 40);
     let batch_bytes = scenario.appends[1].batch.len() as u64;
