@@ -13,13 +13,12 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A refused stream | The removed segment is the only proof against a diverged clone (../bugs/postgres/bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
 | A shortened table | Nothing but the manifest records its length (../bugs/postgres/bug-import-accepts-shortened-file.md). | A refusal of every backup without a manifest. |
 | A damaged last write | Recycled segments have arbitrary old bytes. With several damaged blocks, the last 20 ms are affected. | A second sync for each commit, or zeroed segments. |
-| Abandoned sessions | Each segment's snapshot has every session's results and checksums, up to 6.2 MB. | A change of the snapshot's format. |
+| Abandoned sessions | Each segment's snapshot has every session's results and checksums, up to 2.9 MB. | [Segments that are not self-contained](../design/log/session-snapshots.md). |
 | Truncations in the archive's index | `write_run` in archive/src/page_index/build.rs holds about 230 bytes for each, and writes them as one root. A job reserves at most 64 MiB for a run of any level. | Sorted, paged entries by file. |
-| A host's cap | `find_cap` in log/src/annotations.rs returns the first matching name. | Charging every matching cap. |
 | The other known issues with a test | Their rows give it. | Unknown. |
 
-No fix was attempted for the index's truncations or the host's cap.
-The cap's test passes without the host's cap, and at a limit of 128 MiB a log of page records peaked at 94 MiB, where one of truncations had 109 before the job and 203 after it.
+No fix was attempted for the index's truncations.
+At a limit of 128 MiB a log of page records peaked at 94 MiB, where one of truncations had 109 before the job and 203 after it.
 
 ## Open bugs without a deterministic test
 
@@ -27,11 +26,8 @@ A model reproduced these on real processes. No fix was attempted.
 
 | Bug | Cause | What a fix needs |
 |---|---|---|
-| btrfs | It copies on write, and frees only wholly unreferenced extents (worker/src/store_io.rs, disk_space.rs). | `FS_NOCOW_FL` and smaller preallocation, or a refusal of new directories. |
-| Blocks above 8 KiB | Linux frees only whole blocks, and the budget omits free slots that are still allocated. | Counting those slots, or a refusal. |
-| Thousands of writers | Their polls delay the probes, and each change of the route drops every connection (client/src/log_service.rs). | One leader watcher for each client. |
+| Existing directories on btrfs or large blocks | New ones are refused, but these must open (../bugs/store/bug-assume-file-system-keeps-space.md). | A budget for the allocated space of each file. |
 | The old size of a sparse file | `scan_for_file_size` decodes every run since the snapshot, on every worker. | A cache of sizes, or an index of written stripes. |
-| The metadata copy | Only `compute_capacity` in log-server/src/disk.rs subtracts it from the quota. | The same quota in `allocate_file` and `exceeds_quota`. |
 
 [The remedies for forked logs](../design/log/forks-outside-the-fault-model.md) were rejected on paper. A move that waited longer than 30 s for a page could never drain a server with a lost one.
 No fix is possible if every copy is a foreign store of 0.1.0 (../bugs/archive/bug-backup-known-j8-foreign-store.md).
@@ -103,7 +99,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 - On a link below about 2.6 MB/s, the batches before a truncation may be refused before it arrives, on every attempt.
 - The 256 KiB that pass once a disk's reserve is gone are renewed by each new leader.
-- 4,096 sessions add up to 6.2 MB to the log's snapshot, which was not tried on a full log.
+- 4,096 sessions add up to 2.9 MB to the log's snapshot, which was not tried on a full log.
 - Seen: under a write cap, a small writer waited 51 s behind four large ones.
 - A leader that misses the 0.4 s of its writers' partition reports stays, and they append through a follower until the partition ends.
 - Two clients that lose probes on a congested link can cause a handover, which restarts other writers' uploads.

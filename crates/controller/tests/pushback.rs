@@ -85,6 +85,24 @@ fn limiting_copy_rejoins_after_a_short_silence_but_not_after_a_long_one() {
 }
 
 #[test]
+fn unindexed_log_of_a_nearly_full_disk_limits_writers_in_a_cluster_of_any_size() {
+    const WINDOW_BYTES: u64 = BOUND / 10;
+    for shard_count in [1, 500] {
+        for (saved, is_admitted) in [(WINDOW_BYTES / 2, true), (WINDOW_BYTES, false)] {
+            let (mut limiter, mut report) = (create_limiter(shard_count), create_report(0, 0));
+            report.limits.push(ResourceLimit {
+                resource: Resource::ReceiveLag,
+                position_limit: Position(WINDOW_BYTES),
+                window_bytes: WINDOW_BYTES,
+            });
+            limiter.handle_report(Duration::ZERO, Position(saved), &report);
+            let result = limiter.try_admit(Duration::ZERO, Position(saved), 100);
+            assert_eq!(result, is_admitted, "{shard_count} shards, saved at {saved}");
+        }
+    }
+}
+
+#[test]
 fn recovering_copy_rejoins_only_with_headroom() {
     let (mut limiter, now, saved) = (create_limiter(1), Duration::ZERO, Position(2 * BOUND));
     limiter.handle_report(now, saved, &create_report(0, saved.0));

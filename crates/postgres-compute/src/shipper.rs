@@ -22,6 +22,11 @@ use crate::snapshot::MetadataStore;
 use crate::xlog_record::WalSummary;
 
 const BATCH_BYTES: usize = 512 << 10;
+
+/// The leader never takes a batch with this many new pages for oversized, even in as many files. An
+/// oversized batch would wait outside the truncation reserve, and so would a later `DROP`.
+const MAX_BATCH_NEW_PAGES: usize = 2048;
+
 const _: () = assert!(MAX_PART_BYTES <= MAX_BATCH_BYTES);
 
 /// A prefix of the WAL.
@@ -146,7 +151,8 @@ impl WalShipper {
         loop {
             let previous = self.get_submitted_prefix();
             let start = previous.record_end;
-            let batch_bytes = self.cutter.cut_batch(wal, BATCH_BYTES)?;
+            let batch_bytes =
+                self.cutter.cut_batch_by_new_pages(wal, BATCH_BYTES, MAX_BATCH_NEW_PAGES)?;
             if batch_bytes == 0 {
                 return Ok(());
             }

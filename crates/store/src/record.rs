@@ -18,7 +18,7 @@ const REDO_UNIT_NANOS: u32 = 128;
 
 /// Added to the redo time, so that a limit on a chain's cost also limits its records and bytes.
 const NANOS_PER_RECORD: u32 = 600;
-const NANOS_PER_BYTE: u32 = 4;
+pub(crate) const NANOS_PER_BYTE: u32 = 4;
 
 const _: () = assert!(MAX_PAGE_RECORD_BYTES <= LENGTH_MASK as usize);
 

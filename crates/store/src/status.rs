@@ -2,6 +2,8 @@
 
 use surgepage_format::Position;
 
+use crate::record::NANOS_PER_BYTE;
+
 /// The positions of a store, which hold for each of its ready shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StorePositions {
@@ -60,7 +62,7 @@ pub struct StoreCounters {
 }
 
 /// The current resource use of a store.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct StoreUsage {
     /// The pages that exist at the received position.
     pub stored_page_count: u64,
@@ -101,4 +103,11 @@ pub struct StoreUsage {
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that is free for reuse.
     pub reusable_disk_bytes: u64,
+}
+
+impl StoreUsage {
+    /// Returns an upper bound on the bytes of the pending records.
+    pub fn estimate_pending_bytes(&self) -> u64 {
+        self.pending_cost_nanos / u64::from(NANOS_PER_BYTE)
+    }
 }

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use surgepage_format::PAGE_SIZE;
-use surgepage_store::Store;
+use surgepage_store::{Store, StoreUsage};
 
 use crate::host::{DiskSpace, Host};
 
@@ -56,13 +56,21 @@ pub(crate) struct DiskBudget {
     max_compaction_bytes: u64,
 }
 
-/// Measures the space that replay, expiry and deallocation will return. The journal keeps up to two
-/// copies of the index.
+/// Measures the space that replay, expiry and deallocation will return.
 fn measure_transient_bytes(host: &dyn Host, store: &Store) -> u64 {
-    let usage = store.get_usage();
-    let permanent_bytes =
-        usage.stored_page_count * PAGE_SIZE as u64 + 2 * usage.index_bytes + OPEN_SEGMENT_BYTES;
+    let permanent_bytes = estimate_permanent_bytes(&store.get_usage());
     host.measure_allocated_bytes().unwrap_or(0).saturating_sub(permanent_bytes)
+}
+
+/// Returns the space that only a truncation frees. The journal keeps up to two copies of the index.
+fn estimate_permanent_bytes(usage: &StoreUsage) -> u64 {
+    // Once replay has finished every other page, the pending records wait for a repair.
+    let is_suspended = usage.pending_page_count <= usage.suspended_page_count;
+    let record_bytes = if is_suspended { usage.estimate_pending_bytes() } else { 0 };
+    usage.stored_page_count * PAGE_SIZE as u64
+        + 2 * usage.index_bytes
+        + OPEN_SEGMENT_BYTES
+        + record_bytes
 }
 
 impl DiskBudget {
@@ -224,5 +232,24 @@ impl DiskSpaceMonitor {
                 (self.remainder_bytes, self.is_remainder_allocated) = (byte_count, true);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_of_a_lost_page_are_not_expected_to_free_their_space() {
+        let estimate_bytes = |pending_page_count, suspended_page_count| {
+            estimate_permanent_bytes(&StoreUsage {
+                pending_page_count,
+                suspended_page_count,
+                pending_cost_nanos: 4 << 30,
+                ..Default::default()
+            })
+        };
+        assert_eq!(estimate_bytes(1, 0), OPEN_SEGMENT_BYTES);
+        assert_eq!(estimate_bytes(1, 1), OPEN_SEGMENT_BYTES + (1 << 30));
     }
 }

@@ -9,3 +9,6 @@
   covers the remaining case.
 - **Cost:** A process that writes during the half second of a release still gets the reserve, and one that keeps growing gets all freed
   space. Writes then resume only once the operator frees space.
+- **Failed attempt:** holding freed space in the reserve file, and releasing only what keeps the worker's margin free. In a model of both on a 64 MiB tmpfs, a process that wrote 25 MB/s
+  took the margin after 2.49 s, against 2.47 s without the file: it takes each release. A fix must never need free space of the file system, so each of the store's files would need
+  its own budget and reserve of allocated blocks.

@@ -13,4 +13,4 @@
   removes would leave wrong pages at the positions in between, and would not help with another file's records.
 - **Wrong guess:** That this release's changes to replay had caused it. The stuck workers had no pending page.
 - **Remains:** The limit exceeds the reserve above about 200 MiB of usable space for each worker. If another process takes that much before the worker has indexed its lag, or
-  the lag ends in a batch that the reserve cannot hold, writes resume only once the operator frees space. Above 40 workers, the leader applies no limit that has headroom, so it ignores this one.
+  the lag ends in a batch that the reserve cannot hold, writes resume only once the operator frees space. Above 40 workers, [the limit applies once it is nearly reached](bug-large-cluster-ignores-unindexed-log-limit.md).

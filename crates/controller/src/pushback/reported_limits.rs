@@ -27,6 +27,7 @@ impl Shortages {
     pub fn select_limits(
         &mut self,
         now: Duration,
+        saved: Position,
         report: &ReportProgress,
         report_interval: Duration,
     ) -> Vec<ResourceLimit> {
@@ -45,7 +46,10 @@ impl Shortages {
                 Resource::Memory => false,
                 _ => report_interval <= MIN_REPORT_INTERVAL,
             };
-            if always_applies || get_headroom(limit, report.received) < 1.0 {
+            // The receive lag is the log that the worker lacks, so it is 0 at its own position.
+            let position =
+                if limit.resource == Resource::ReceiveLag { saved } else { report.received };
+            if always_applies || get_headroom(limit, position) < 1.0 {
                 self.0.insert(limit.resource, now + LIMIT_HOLD_DURATION);
             }
             self.0.get(&limit.resource).is_some_and(|expiry_time| now < *expiry_time)

@@ -5,7 +5,9 @@
 
 use surgepage_format::Position;
 
-use super::{Frame, Lsn, RecordType, WAL_PAGE_BYTES, WalError, WalIdentity, WalReader};
+use super::{
+    BlockList, Frame, Lsn, Record, RecordType, WAL_PAGE_BYTES, WalError, WalIdentity, WalReader,
+};
 
 /// Finds the complete, valid records in a stream of WAL from one system and timeline.
 #[derive(Clone, Debug)]
@@ -78,11 +80,43 @@ impl WalCutter {
     /// A batch exceeds `max_batch_bytes` only if it is one record or one page of padding. Valid
     /// records before an error form a batch, and the next call returns the error.
     pub fn cut_batch(&mut self, bytes: &[u8], max_batch_bytes: usize) -> Result<usize, WalError> {
+        self.cut_records(bytes, max_batch_bytes, |_| true)
+    }
+
+    /// Like [`Self::cut_batch`], but the records of a batch also initialize or restore at most
+    /// `max_page_count` pages, unless it is one record. No other record creates a page of a relation.
+    pub fn cut_batch_by_new_pages(
+        &mut self,
+        bytes: &[u8],
+        max_batch_bytes: usize,
+        max_page_count: usize,
+    ) -> Result<usize, WalError> {
+        let mut page_count = 0;
+        self.cut_records(bytes, max_batch_bytes, |record| {
+            // The log refuses a record that does not decode.
+            if let Ok(record) = Record::decode(record, &mut BlockList::new()) {
+                let blocks = record.blocks.iter();
+                page_count +=
+                    blocks.filter(|block| block.initializes_page || block.restores_image).count();
+            }
+            page_count <= max_page_count
+        })
+    }
+
+    /// `has_room_for` gets each record, and returns whether the batch can take it.
+    fn cut_records(
+        &mut self,
+        bytes: &[u8],
+        max_batch_bytes: usize,
+        mut has_room_for: impl FnMut(&[u8]) -> bool,
+    ) -> Result<usize, WalError> {
         let mut reader = WalReader::new(self.state.position, bytes, Some(self.identity));
-        let mut batch_bytes = 0;
+        let (mut batch_bytes, mut has_room) = (0, true);
         loop {
-            match self.read_next_state(&mut reader) {
-                Ok(Some(state)) if batch_bytes == 0 || reader.get_offset() <= max_batch_bytes => {
+            match self.read_next_state(&mut reader, |record| has_room = has_room_for(record)) {
+                Ok(Some(state))
+                    if batch_bytes == 0 || (has_room && reader.get_offset() <= max_batch_bytes) =>
+                {
                     self.state = state;
                     batch_bytes = reader.get_offset();
                 }
@@ -116,7 +150,11 @@ impl WalCutter {
     }
 
     /// Advances `reader` to the next position at which a batch may end.
-    fn read_next_state(&mut self, reader: &mut WalReader) -> Result<Option<CutState>, WalError> {
+    fn read_next_state(
+        &mut self,
+        reader: &mut WalReader,
+        visit_record: impl FnOnce(&[u8]),
+    ) -> Result<Option<CutState>, WalError> {
         let mut state = self.state;
         let padding_bytes = match reader.read_frame(&mut self.scratch)? {
             Frame::Incomplete => return Ok(None),
@@ -134,6 +172,7 @@ impl WalCutter {
                     let reason = format!("the record does not link back to {}", Lsn(expected));
                     return Err(WalError::corrupt(start, reason));
                 }
+                visit_record(bytes);
                 let record_type = RecordType::from_record(bytes);
                 if record_type.is_identifying() {
                     state.last_identifying_record = Some(start);

@@ -243,6 +243,23 @@ fn stops_at_the_unwritten_tail_of_a_page() {
 }
 
 #[test]
+fn batch_ends_before_its_limit_of_new_pages_but_takes_any_changes_of_old_ones() {
+    const INITIALIZED_FLAG: u32 = 0x40 << 8;
+    let (mut builder, mut ends) = (WalBuilder::new(), Vec::new());
+    for relation in 0..7 {
+        let reference = [INITIALIZED_FLAG, TABLE.tablespace, TABLE.database, relation, 0];
+        builder.push_record(HEAP, 0x80, &encode_words(&reference));
+        (0..10).for_each(|block| builder.push_page_record(HEAP, 0x50, block, &[1, 0]));
+        ends.push(builder.bytes.len());
+    }
+    let (mut cutter, mut offset) = (WalCutter::new(IDENTITY, START), 0);
+    for expected_end in [ends[2], ends[5], ends[6]] {
+        offset += cutter.cut_batch_by_new_pages(&builder.bytes[offset..], usize::MAX, 3).unwrap();
+        assert_eq!(offset, expected_end);
+    }
+}
+
+#[test]
 fn skips_a_record_that_a_crash_cut_short() {
     let mut builder = build_messages([100]);
     let last_record_start = builder.last_record_start;

@@ -272,7 +272,8 @@ impl InSyncSet {
             return self.get_report_interval();
         };
         let interval = self.get_report_interval();
-        let limits = self.workers[index].report.shortages.select_limits(now, report, interval);
+        let limits =
+            self.workers[index].report.shortages.select_limits(now, saved, report, interval);
         // A large append can wait for a limit that is not throttling yet.
         let next_append = saved..saved + next_append_bytes;
         let backlog_limit = self.memory.convert_to_limit(report, next_append.end);
