@@ -101,6 +101,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Snapshots plus log](design/archive/archive.md)
 - [Origins in the names of the archive's objects](design/archive/origins.md)
 - [A page at any position: the index, restores and branches](design/archive/page-index.md)
+- [The speed of the archive's index](design/archive/index-speed.md)
 - [The archive reader's limits, and its shared scan of unindexed log](design/archive/shared-log-scan.md)
 - [The states of a branch and of its pin](design/archive/branch-states.md)
 - [How fast a server loads from the archive](design/archive/loading.md)

@@ -14,11 +14,7 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A shortened table | Nothing but the manifest records its length (../bugs/postgres/bug-import-accepts-shortened-file.md). | A refusal of every backup without a manifest. |
 | A damaged last write | Recycled segments have arbitrary old bytes. With several damaged blocks, the last 20 ms are affected. | A second sync for each commit, or zeroed segments. |
 | Abandoned sessions | Each segment's snapshot has every session's results and checksums, up to 2.9 MB. | [Segments that are not self-contained](../design/log/session-snapshots.md). |
-| Truncations in the archive's index | `write_run` in archive/src/page_index/build.rs holds about 230 bytes for each, and writes them as one root. A job reserves at most 64 MiB for a run of any level. | Sorted, paged entries by file. |
 | The other known issues with a test | Their rows give it. | Unknown. |
-
-No fix was attempted for the index's truncations.
-At a limit of 128 MiB a log of page records peaked at 94 MiB, where one of truncations had 109 before the job and 203 after it.
 
 ## Open bugs without a deterministic test
 
@@ -27,7 +23,6 @@ A model reproduced these on real processes. No fix was attempted.
 | Bug | Cause | What a fix needs |
 |---|---|---|
 | Existing directories on btrfs or large blocks | New ones are refused, but these must open (../bugs/store/bug-assume-file-system-keeps-space.md). | A budget for the allocated space of each file. |
-| The old size of a sparse file | `scan_for_file_size` decodes every run since the snapshot, on every worker. | A cache of sizes, or an index of written stripes. |
 
 [The remedies for forked logs](../design/log/forks-outside-the-fault-model.md) were rejected on paper. A move that waited longer than 30 s for a page could never drain a server with a lost one.
 No fix is possible if every copy is a foreign store of 0.1.0 (../bugs/archive/bug-backup-known-j8-foreign-store.md).
@@ -74,7 +69,6 @@ Most come from reading the fixes, and none has an expected-failure test.
 - The scrub reports damaged objects of PostgreSQL's metadata, but not lost ones. A bucket's replica that lacks a chunk of a user's file is not handled.
 - A branch that `branch detach` of 0.3.0 left with a damaged copy keeps its pin, but is not copied again.
 - Each retention pass lists every expired directory of a versioned bucket. A lost `import-complete` closes the archive, and its remedy needs the import's source.
-- archive/src/page_index/build.rs and sorted_log.rs scan a list of truncations for each file.
 
 ### PostgreSQL
 

@@ -9,7 +9,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import wire
-from expected_failure import check_promise, known_issue
 from local_cluster import TIMEOUT_SECONDS, Cluster, poll_until, wait_until
 
 from surgepage import Batch
@@ -88,7 +87,6 @@ def test_pipelined_requests_stay_within_memory_limit() -> None:
             )
 
 
-@known_issue
 def test_index_of_many_truncations_is_built_within_memory_limit() -> None:
     with create_cluster(BUILDER_LIMIT_MIB) as cluster, cluster.client.open_writer() as writer:
         # A run of level 0 has 16 MiB of log.
@@ -107,7 +105,4 @@ def test_index_of_many_truncations_is_built_within_memory_limit() -> None:
             ),
         )
         peak_mib = read_peak_memory_mib(cluster)
-        check_promise(
-            peak_mib <= BUILDER_LIMIT_MIB,
-            f"the peak is {peak_mib} MiB with a memory_limit of {BUILDER_LIMIT_MIB} MiB",
-        )
+        assert peak_mib <= BUILDER_LIMIT_MIB

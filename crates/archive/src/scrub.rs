@@ -201,14 +201,16 @@ impl Archive {
         run: RunName,
         pace: &mut impl AsyncFnMut(u64),
     ) -> Result<(), ArchiveError> {
-        let (mut cursor, mut byte_count) =
-            (Cursor::open(self, &self.read_root(run).await?).await?, 0);
-        while let Some(entry) = cursor.get_entry() {
-            byte_count += size_of_val(&entry) as u64 + entry.payload.len() as u64;
-            if byte_count >= ENTRY_BYTES_PER_STEP {
-                pace(std::mem::take(&mut byte_count)).await;
+        let (log, mut byte_count) = (self.read_root(run).await?, 0);
+        for entries in [&log.truncations, &log.entries] {
+            let mut cursor = Cursor::open(self, entries, None).await?;
+            while let Some(entry) = cursor.get_entry() {
+                byte_count += size_of_val(&entry) as u64 + entry.payload.len() as u64;
+                if byte_count >= ENTRY_BYTES_PER_STEP {
+                    pace(std::mem::take(&mut byte_count)).await;
+                }
+                cursor.advance().await?;
             }
-            cursor.advance().await?;
         }
         Ok(())
     }

@@ -123,11 +123,11 @@ fn sync_ancestors(root: &Path, directory: &Path) -> io::Result<()> {
     directories.try_for_each(|directory| File::open(directory)?.sync_all())
 }
 
-/// Reads `range` of `file` in chunks. The kernel's read-ahead would queue megabytes at once, before
-/// the page reads that share the device.
-pub fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
+/// Reads `range` of `file` into `bytes`, in chunks. The kernel's read-ahead would queue megabytes at
+/// once, before the page reads that share the device.
+pub fn read_range(file: &File, range: Range<u64>, mut bytes: Vec<u8>) -> io::Result<Vec<u8>> {
     fadvise(file, 0, None, Advice::Random)?;
-    let mut bytes = vec![0; (range.end - range.start) as usize];
+    bytes.resize((range.end - range.start) as usize, 0);
     let mut chunks = bytes.chunks_mut(CHUNK_BYTES).zip(range.step_by(CHUNK_BYTES));
     chunks.try_for_each(|(chunk, offset)| {
         file.read_exact_at(chunk, offset).inspect(|()| surgepage_disk::yield_if_background())

@@ -2,6 +2,7 @@
 //!
 //! No call blocks its thread, even if the file system of a directory archive hangs.
 
+mod buffer_pool;
 mod credentials;
 mod directory;
 mod hedging;
@@ -28,6 +29,7 @@ use object_store::{
 };
 use surgepage_config::ArchiveConfig;
 
+pub use self::buffer_pool::BufferPool;
 use self::hedging::{Hedging, RequestClass};
 use self::retry::{STALL_TIMEOUT, collect_items, wait_for_reply};
 use crate::ArchiveError;
@@ -76,6 +78,8 @@ pub struct Backend {
     /// The body of the opened archive's `identity`. A write is repeated only while that is stored.
     pub identity_body: Option<Bytes>,
     pub read_counters: Arc<ReadCounters>,
+    /// Provides the buffers of reads.
+    pub buffer_pool: BufferPool,
 }
 
 impl Backend {
@@ -111,6 +115,7 @@ impl Backend {
             is_read_only: false,
             identity_body: None,
             read_counters,
+            buffer_pool: BufferPool::default(),
         }
     }
 
@@ -267,22 +272,24 @@ impl Backend {
         let options = GetOptions::new().with_range(range.clone());
         match wait_for_reply(timeout, self.store.get_opts(path, options)).await {
             Ok(GetResult { payload: GetResultPayload::File(file, path), range, .. }) => {
+                let buffer = self.buffer_pool.take_buffer((range.end - range.start) as usize);
                 let read = move || {
-                    directory::read_range(&file, range).map_err(|error| {
+                    directory::read_range(&file, range, buffer).map_err(|error| {
                         let source = ArchiveError::File { path, error }.into();
                         object_store::Error::Generic { store: "directory", source }.into()
                     })
                 };
-                run_blocking(read).await.map(Bytes::from)
+                run_blocking(read).await.map(|buffer| self.buffer_pool.share_buffer(buffer))
             }
             Ok(reply) => {
                 let byte_count = (reply.range.end - reply.range.start).min(MAX_PREALLOCATED_BYTES);
                 let (mut body, mut chunks) =
-                    (Vec::with_capacity(byte_count as usize), reply.into_stream());
+                    (self.buffer_pool.take_buffer(byte_count as usize), reply.into_stream());
+                body.clear();
                 while let Some(chunk) = wait_for_reply(timeout, chunks.try_next()).await? {
                     body.extend_from_slice(&chunk);
                 }
-                Ok(body.into())
+                Ok(self.buffer_pool.share_buffer(body))
             }
             Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => {
                 self.confirm_absence(path, timeout).await?;

@@ -1,36 +1,45 @@
-//! Builds the run of a range from smaller runs and from segments, and adds the images that bound
-//! each page's redo.
+//! Builds the run of a range from smaller runs and from segments.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use surgepage_format::{FileId, Position, RecordFormat, Truncation};
-use surgepage_protocol::page_interval::PageContent;
+use object_store::PutMode;
+use surgepage_format::Position;
 use tokio::sync::watch;
 use uuid::Uuid;
 
-use super::run_writer::RunWriter;
-use super::{Cursor, Entry, EntryKind, EntryList, Key, RunName, get_level_bytes};
-use crate::page_reader::{FileTruncations, LogPart, apply_changes};
-use crate::{Archive, ArchiveError, PageReader, ReaderOptions, SegmentRange};
+use super::merge::MergeInput;
+use super::run_builder::RunBuilder;
+use super::{EntryList, IndexPlan, LogSorter, RunName, SortedEntries, SortedLog, get_level_bytes};
+use crate::backend::BufferPool;
+use crate::log_download::{split_batch, visit_batches};
+use crate::page_reader::RunCover;
+use crate::shared_segments::Sharing;
+use crate::{
+    Archive, ArchiveError, Batch, PageReader, ReaderOptions, SEGMENT_BYTES, SegmentRange,
+    StoredSegment,
+};
 
-/// The merged entries whose pages' bases are read together.
-const BATCH_BYTES: usize = 2 << 20;
+/// Release 0.3.0 wrote any number of truncations in a root. An input with more is built again.
+const MAX_INPUT_ROOT_TRUNCATION_COUNT: usize = 8192;
 
-const MAX_BASE_READS_IN_FLIGHT: usize = 16;
-
-/// The shape of new runs. Readers do not depend on it.
+/// The shape of new runs, on which readers do not depend, and the requests that write them.
 #[derive(Clone, Debug)]
 pub struct IndexOptions {
     /// The uncompressed size at which a block ends.
     pub block_bytes: usize,
     /// The length of a directory block. It is at least 2.
     pub pointers_per_directory: usize,
-    /// A page gets an image after this many bytes of records in one run.
+    /// A page gets an image after this many bytes of records in one run. They must fit in 15 blocks.
     pub max_chain_bytes: u64,
     /// The same for their nominal redo time.
     pub max_chain_nanos: u64,
+    /// With more truncations than this, a run has them in blocks, and not in its root.
+    pub max_root_truncation_count: usize,
+    /// Whether blocks are compressed.
+    pub is_compressed: bool,
+    /// How many packs of 4 MiB are uploaded at once, if the store allows it.
+    pub uploads_in_flight: usize,
 }
 
 impl Default for IndexOptions {
@@ -40,62 +49,24 @@ impl Default for IndexOptions {
             pointers_per_directory: 2048,
             max_chain_bytes: 128 << 10,
             max_chain_nanos: 4_000_000,
+            max_root_truncation_count: 1024,
+            is_compressed: true,
+            uploads_in_flight: 2,
         }
     }
-}
-
-/// The records of a page since its last base.
-#[derive(Default)]
-struct ChainLength {
-    byte_count: u64,
-    cost_nanos: u64,
-}
-
-impl ChainLength {
-    /// Returns whether `entry` is a base, from which the chain starts again.
-    fn add_entry(&mut self, format: &dyn RecordFormat, entry: Entry) -> bool {
-        let traits =
-            (entry.kind == EntryKind::Record).then(|| format.describe_record(entry.payload));
-        let Some(traits) = traits.filter(|traits| !traits.initializes_page) else {
-            *self = Self::default();
-            return true;
-        };
-        // An empty payload still has a header.
-        self.byte_count += entry.payload.len() as u64 + 8;
-        self.cost_nanos += u64::from(traits.cost_nanos);
-        false
-    }
-
-    fn is_too_long(&self, options: &IndexOptions) -> bool {
-        self.byte_count >= options.max_chain_bytes || self.cost_nanos >= options.max_chain_nanos
-    }
-}
-
-/// What the run holds of its last key so far.
-#[derive(Default)]
-struct KeyState {
-    key: Option<Key>,
-    /// The entries since the last base, which is the first of them if `has_base`.
-    chain: EntryList,
-    length: ChainLength,
-    has_base: bool,
-    /// Whether the archive cannot provide the page at the run's start.
-    lacks_start_page: bool,
-}
-
-struct RunBuilder<'a> {
-    reader: &'a PageReader,
-    options: &'a IndexOptions,
-    range: SegmentRange,
-    truncations: TruncationIndex,
-    writer: RunWriter<'a>,
-    state: KeyState,
 }
 
 /// Adds runs to the index of an archive. It must not outlive an epoch of the log.
 pub struct IndexWriter {
     reader: PageReader,
     options: IndexOptions,
+    segments_in_flight: usize,
+    /// The segment that holds the end of the last range.
+    last_segment: Option<StoredSegment>,
+    /// The consecutive batches up to that segment's end that are downloaded, but not wholly sorted.
+    batches: Vec<Batch>,
+    /// The memory of the last sort.
+    spare_entries: EntryList,
 }
 
 impl IndexWriter {
@@ -103,226 +74,161 @@ impl IndexWriter {
     pub fn new(mut archive: Archive, reader_options: ReaderOptions, options: IndexOptions) -> Self {
         // An image would pass a missing page on to readers that do not accept such snapshots.
         archive.config.accept_unverified_snapshots = false;
-        Self { reader: PageReader::new(archive, reader_options), options }
+        archive.backend.buffer_pool = BufferPool::create_enabled();
+        let segments_in_flight = reader_options.segments_in_flight;
+        let (last_segment, batches, spare_entries) = Default::default();
+        let reader = PageReader::new(archive, reader_options);
+        Self { reader, options, segments_in_flight, last_segment, batches, spare_entries }
     }
 
-    /// Adds the run of `range`, which is from an [`super::IndexPlan`] of log that the leader has
-    /// verified as archived. It deletes an input that is damaged, so that a later plan replaces it.
+    /// Adds the run of `range`, which is from an [`IndexPlan`] of log that the leader has verified as
+    /// archived, unless a run already holds it. It deletes an input that is damaged, so that a later
+    /// plan replaces it. Consecutive ranges share the download of a segment.
     ///
     /// It computes inside its future, and waits whenever `is_paused` is true.
     pub async fn build_run(
-        &self,
+        &mut self,
         range: SegmentRange,
         is_paused: watch::Receiver<bool>,
     ) -> Result<RunName, ArchiveError> {
-        let archive = self.reader.get_archive();
-        let (segments, ()) = tokio::join!(
+        let archive = self.reader.get_archive().clone();
+        self.reader.expire_run_listing().await;
+        let (segments, runs, log_start) = tokio::try_join!(
             archive.list_next_segments(Position(range.end.0 - 1)),
-            self.reader.expire_run_listing()
-        );
-        let Some(&last) = segments?.first() else {
+            self.reader.list_usable_runs(),
+            archive.read_log_start()
+        )?;
+        let holds_range =
+            |run: &&RunName| run.range.start <= range.start && run.range.end >= range.end;
+        if let Some(run) = runs.iter().find(holds_range) {
+            return Ok(*run);
+        }
+        let Some(&last) = segments.first() else {
             return Err(archive.explain_missing_log(range.start, range.end).await);
         };
-        let (high_bits, low_bits) = Uuid::new_v4().as_u64_pair();
-        let last_segment = (last.range.end, last.stamp.map(|stamp| stamp.origin));
-        let run = RunName { range, id: high_bits ^ low_bits, last_segment };
-        let Err(error) = self.write_run(run, is_paused).await else { return Ok(run) };
-        let mut unusable_runs = vec![run];
-        if let ArchiveError::UnusableRun { run, .. } = error {
-            unusable_runs.push(run);
+        let previous_segments = Vec::from_iter(self.last_segment.take());
+        if archive.remove_lost_objects(previous_segments).await?.is_empty() {
+            self.batches.clear();
         }
-        // Retention deletes what remains.
-        let _ = archive.delete_runs(&unusable_runs).await;
-        Err(error)
-    }
+        self.last_segment = Some(last);
 
-    async fn write_run(
-        &self,
-        run: RunName,
-        mut is_paused: watch::Receiver<bool>,
-    ) -> Result<(), ArchiveError> {
-        let (Self { reader, options }, range) = (self, run.range);
         // The suffix of a run lacks the `HighestBlock` entries that its earlier blocks have hidden.
-        let parts = reader.list_parts_from(range, range.start).await?;
-        let archive = reader.get_archive();
-        if parts.iter().map(LogPart::count_unindexed_bytes).sum::<u64>() > get_level_bytes(0) {
+        let parts = self.reader.cover_with_runs(range, range.start).await?;
+        let gaps = parts.iter().filter(|(_, run)| run.is_none());
+        let unindexed_bytes: u64 = gaps.map(|(gap, _)| gap.end.bytes_since(gap.start)).sum();
+        if unindexed_bytes > get_level_bytes(0) {
             let SegmentRange { start, end } = range;
             let reason = format!("a run between the positions {start} and {end} was deleted");
             return Err(ArchiveError::Invalid(reason));
         }
-        let open_part = async |part: &LogPart| {
-            let log = reader.sort_part(part).await?;
-            Ok::<_, ArchiveError>((Cursor::open(archive, &log).await?, part.window, log))
+        // A start page behind a gap needs that gap's segments. So the merge adds those images.
+        let earlier_log = SegmentRange { start: log_start, end: range.start };
+        let reads_start_pages = unindexed_bytes == 0
+            || IndexPlan::new(runs.to_vec(), earlier_log).count_unindexed_bytes() == 0;
+        let (run, mut discarded_runs) = (create_run_name(range, last), Vec::new());
+        let write_run = async {
+            let inputs = self.open_inputs(&parts, &mut discarded_runs, &is_paused).await?;
+            let context = (&self.reader, &self.options);
+            let builder = RunBuilder::new(context, run, &inputs, reads_start_pages, is_paused);
+            let root = builder.write_packs().await?;
+            inputs.into_iter().for_each(|input| self.recycle_entries(input.log));
+            let (path, mut object) = (run.to_path(), Vec::new());
+            archive.get_envelope(&path).append_compressed(&mut object, &root.encode(), &path);
+            archive.backend.put(&path, object, PutMode::Overwrite).await
         };
-        let (mut inputs, mut truncations) = (Vec::new(), Vec::new());
-        for (cursor, window, log) in try_join_all(parts.iter().map(open_part)).await? {
-            truncations.extend(log.truncations.iter().filter(|entry| window.contains(entry.0)));
-            inputs.push((cursor, window));
-        }
-        let mut builder = RunBuilder {
-            reader,
-            options,
-            range,
-            truncations: TruncationIndex::new(&truncations),
-            writer: RunWriter::new(archive, options, run),
-            state: KeyState::default(),
-        };
-        let mut batch = EntryList::default();
-        loop {
-            // Without a sender, nothing can end a pause.
-            let _ = is_paused.wait_for(|is_paused| !is_paused).await;
-            merge_batch(&mut inputs, &mut batch).await?;
-            if batch.is_empty() {
-                return builder.writer.publish(truncations).await;
+        let result = write_run.await;
+        if let Err(error) = &result {
+            discarded_runs.push(run);
+            if let ArchiveError::UnusableRun { run, .. } = error {
+                discarded_runs.push(*run);
             }
-            builder.write_batch(&batch).await?;
-            tokio::task::yield_now().await;
         }
+        // Retention deletes what remains.
+        let _ = archive.delete_runs(&discarded_runs).await;
+        result.map(|_| run)
     }
-}
 
-/// Replaces `batch` with the next entries of `inputs`, whose windows are consecutive.
-async fn merge_batch(
-    inputs: &mut [(Cursor, SegmentRange)],
-    batch: &mut EntryList,
-) -> Result<(), ArchiveError> {
-    batch.clear();
-    let find_next_key = |inputs: &[(Cursor, _)]| {
-        inputs.iter().filter_map(|(cursor, _)| Some(cursor.get_entry()?.key)).min()
-    };
-    while let Some(key) = find_next_key(inputs) {
-        for (cursor, window) in inputs.iter_mut() {
-            while let Some(entry) = cursor.get_entry().filter(|entry| entry.key == key) {
-                if batch.get_memory_bytes() >= BATCH_BYTES {
-                    return Ok(());
-                } else if window.contains(entry.position) {
-                    batch.push_entry(entry);
+    /// At most one of the results is in memory. Any other log that it sorts goes to the packs of a
+    /// run without a root, which it adds to `temporary_runs`.
+    async fn open_inputs(
+        &mut self,
+        parts: &[RunCover],
+        temporary_runs: &mut Vec<RunName>,
+        is_paused: &watch::Receiver<bool>,
+    ) -> Result<Vec<MergeInput>, ArchiveError> {
+        let archive = self.reader.get_archive();
+        let reads = parts.iter().filter_map(|(window, run)| Some(((*run)?, *window))).map(
+            async |(run, window)| {
+                let log = archive.read_bounded_root(run, MAX_INPUT_ROOT_TRUNCATION_COUNT).await;
+                log.map(|log| MergeInput { log, window })
+            },
+        );
+        let (mut inputs, mut sorted) = (try_join_all(reads).await?, None::<MergeInput>);
+        let last_segment = self.last_segment.expect("the range has a last segment");
+        for &(mut gap, _) in parts.iter().filter(|(_, run)| run.is_none()) {
+            while gap.start < gap.end {
+                if let Some(input) = sorted.take() {
+                    let (window, run) = (input.window, create_run_name(input.window, last_segment));
+                    temporary_runs.push(run);
+                    let (context, run_inputs) = ((&self.reader, &self.options), [input]);
+                    let builder =
+                        RunBuilder::new(context, run, &run_inputs, false, is_paused.clone());
+                    inputs.push(MergeInput {
+                        log: builder.write_packs().await?.into_log(run),
+                        window,
+                    });
+                    run_inputs.into_iter().for_each(|input| self.recycle_entries(input.log));
                 }
-                cursor.advance().await?;
+                let log = self.sort_log(gap, last_segment.range.end).await?;
+                gap.start = log.range.end;
+                sorted = Some(MergeInput { window: log.range, log });
             }
         }
+        inputs.extend(sorted);
+        inputs.sort_by_key(|input| input.window);
+        Ok(inputs)
     }
-    Ok(())
-}
 
-impl RunBuilder<'_> {
-    async fn write_batch(&mut self, batch: &EntryList) -> Result<(), ArchiveError> {
-        let reads = stream::iter(self.list_long_first_chains(batch))
-            .map(async |key| Ok::<_, ArchiveError>((key, self.read_start_page(key).await?)));
-        let mut start_pages: BTreeMap<_, _> =
-            reads.buffer_unordered(MAX_BASE_READS_IN_FLIGHT).try_collect().await?;
-        let format = self.reader.get_format();
-        for entry in batch.iter() {
-            if self.state.key != Some(entry.key) {
-                let mut chain = std::mem::take(&mut self.state.chain);
-                chain.clear();
-                self.state = KeyState { key: Some(entry.key), chain, ..KeyState::default() };
-            }
-            if entry.kind == EntryKind::HighestBlock && !self.raises_file_size(entry) {
-                continue;
-            }
-            self.writer.push_entry(entry);
-            let state = &mut self.state;
-            if state.length.add_entry(format, entry) {
-                state.has_base = true;
-                state.chain.clear();
-            }
-            if state.has_base || !state.lacks_start_page {
-                state.chain.push_entry(entry);
-                if state.length.is_too_long(self.options) {
-                    let start_page = match start_pages.remove(&entry.key) {
-                        Some(page) => page,
-                        None if state.has_base => Some(PageContent::Absent),
-                        // The chain began in an earlier batch.
-                        None => self.read_start_page(entry.key).await?,
-                    };
-                    self.write_image(entry, start_page);
-                }
-            }
-            if self.writer.has_full_pack() {
-                self.writer.upload_pack().await?;
-            }
+    /// Sorts as much of `window` as fits in memory, and keeps the later batches up to `kept_end`.
+    async fn sort_log(
+        &mut self,
+        window: SegmentRange,
+        kept_end: Position,
+    ) -> Result<SortedLog, ArchiveError> {
+        let mut sorter = LogSorter::create_bounded(window, std::mem::take(&mut self.spare_entries));
+        let mut batches = std::mem::take(&mut self.batches);
+        if batches.first().is_some_and(|first| first.start > window.start) {
+            batches.clear();
         }
-        Ok(())
-    }
-
-    /// Returns the new keys of `batch` that need an image before their first base.
-    fn list_long_first_chains(&self, batch: &EntryList) -> Vec<Key> {
-        let (mut keys, mut key, mut length) = (Vec::new(), self.state.key, None);
-        for entry in batch.iter() {
-            if key.replace(entry.key) != Some(entry.key) {
-                length = Some(ChainLength::default());
+        batches.retain(|batch| batch.get_end() > window.start);
+        let start = batches.last().map_or(window.start, Batch::get_end);
+        let mut sort_batch = |sorter: &mut LogSorter, batch: &Batch| {
+            if batch.start < sorter.get_window_end() {
+                split_batch(self.reader.get_format(), batch, sorter)?;
             }
-            length.take_if(|length| length.add_entry(self.reader.get_format(), entry));
-            keys.extend(
-                length.take_if(|length| length.is_too_long(self.options)).map(|_| entry.key),
-            );
-        }
-        keys
-    }
-
-    /// Returns `None` if the archive lacks the page, as a new one does before its first snapshot.
-    async fn read_start_page(&self, key: Key) -> Result<Option<PageContent>, ArchiveError> {
-        match self.reader.read_page(key.get_page_id(), self.range.start, &[]).await {
-            Ok(content) => Ok(Some(content)),
-            Err(error) if error.is_outage() => Err(error),
-            Err(_) => Ok(None),
-        }
-    }
-
-    /// Ends the chain with an image of the page after its `last` record.
-    fn write_image(&mut self, last: Entry, start_page: Option<PageContent>) {
-        let (state, page_id) = (&mut self.state, last.key.get_page_id());
-        let Some(mut content) = start_page else {
-            state.lacks_start_page = true;
-            return;
+            if batch.get_end() > sorter.get_window_end() && batch.get_end() <= kept_end {
+                self.batches.push(batch.clone());
+            }
+            Ok(())
         };
-        let removal = self.truncations.find(page_id.file).find_removal(page_id, last.position);
-        let entries = state.chain.iter();
-        apply_changes(self.reader.get_format(), (&mut content, self.range.start), entries, removal);
-        let payload = if let PageContent::Image(image) = &content { &image[..] } else { &[] };
-        let image = Entry { kind: EntryKind::Image, payload, ..last };
-        self.writer.push_entry(image);
-        (state.length, state.has_base) = (ChainLength::default(), true);
-        state.chain.clear();
-        state.chain.push_entry(image);
+        batches.into_iter().try_for_each(|batch| sort_batch(&mut sorter, &batch))?;
+        let range = SegmentRange { start, end: sorter.get_window_end() };
+        let buffer_bytes = self.segments_in_flight as u64 * SEGMENT_BYTES;
+        let visit = |batch: &Batch| sort_batch(&mut sorter, batch);
+        visit_batches(self.reader.get_archive(), range, buffer_bytes, Sharing::None, visit).await?;
+        let end = sorter.get_window_end();
+        Ok(sorter.finish(end))
     }
 
-    fn raises_file_size(&self, entry: Entry) -> bool {
-        self.state.chain.get_entry(0).is_none_or(|previous| {
-            let truncations = self.truncations.find(entry.key.get_page_id().file);
-            let window = SegmentRange { start: previous.position, end: entry.position };
-            entry.get_block_count() > previous.get_block_count().min(truncations.find_limit(window))
-        })
-    }
-}
-
-/// The truncations of a run, by file.
-struct TruncationIndex {
-    single_files: BTreeMap<FileId, Vec<(Position, u32)>>,
-    file_ranges: Vec<(Position, Truncation)>,
-}
-
-impl TruncationIndex {
-    fn new(truncations: &[(Position, Truncation)]) -> Self {
-        let (mut single_files, mut file_ranges) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for &(position, truncation) in truncations {
-            if truncation.first_file == truncation.last_file {
-                let entry = (position, truncation.block_count);
-                single_files.entry(truncation.first_file).or_default().push(entry);
-            } else {
-                file_ranges.push((position, truncation));
-            }
+    fn recycle_entries(&mut self, log: SortedLog) {
+        if let SortedEntries::InMemory(entries) = log.entries {
+            self.spare_entries = Arc::into_inner(entries).unwrap_or_default();
         }
-        Self { single_files, file_ranges }
     }
+}
 
-    fn find(&self, file: FileId) -> FileTruncations {
-        let ranges = self.file_ranges.iter().filter(|(_, truncation)| {
-            (truncation.first_file..=truncation.last_file).contains(&file)
-        });
-        let ranges = ranges.map(|(position, truncation)| (*position, truncation.block_count));
-        let own = self.single_files.get(&file).into_iter().flatten().copied();
-        FileTruncations(own.chain(ranges).collect())
-    }
+fn create_run_name(range: SegmentRange, last: StoredSegment) -> RunName {
+    let (high_bits, low_bits) = Uuid::new_v4().as_u64_pair();
+    let last_segment = (last.range.end, last.stamp.map(|stamp| stamp.origin));
+    RunName { range, id: high_bits ^ low_bits, last_segment }
 }

@@ -1,12 +1,14 @@
-//! Reads all entries of a [`SortedLog`] in order.
+//! Reads sorted entries in order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 
-use super::{BlockPointer, Entry, EntryList, RunName, SortedEntries, SortedLog};
+use super::block::BlockDecoder;
+use super::run::build_block_error;
+use super::{BlockPointer, Entry, EntryList, RunName, SortedEntries};
 use crate::{Archive, ArchiveError};
 
 /// The size at which a request takes no further block. One is in flight while another is decoded.
@@ -14,44 +16,73 @@ const READ_BYTES: u64 = 512 << 10;
 
 type ReadTask = JoinHandle<Result<Bytes, ArchiveError>>;
 
-pub(crate) struct Cursor {
-    block: Arc<EntryList>,
-    index: usize,
-    scan: Option<RunScan>,
+pub(crate) struct Cursor(Source);
+
+enum Source {
+    InMemory { list: Arc<EntryList>, index: usize },
+    Stored { body: Bytes, decoder: BlockDecoder, scan: Box<RunScan> },
+    Ended,
 }
 
 impl Cursor {
-    pub async fn open(archive: &Archive, log: &SortedLog) -> Result<Self, ArchiveError> {
-        match &log.entries {
-            SortedEntries::InMemory(block) => {
-                Ok(Self { block: block.clone(), index: 0, scan: None })
+    /// With `stripe_hashes`, it may omit the entries of other hashes.
+    pub async fn open(
+        archive: &Archive,
+        entries: &SortedEntries,
+        stripe_hashes: Option<Arc<BTreeSet<u32>>>,
+    ) -> Result<Self, ArchiveError> {
+        let (run, pointers) = match entries {
+            SortedEntries::InMemory(list) => {
+                return Ok(Self(Source::InMemory { list: list.clone(), index: 0 }));
             }
-            SortedEntries::Stored(run, pointers) => {
-                let (archive, unread) = (archive.clone(), pointers.iter().rev().cloned().collect());
-                let mut scan =
-                    RunScan { archive, run: *run, unread, read: None, blocks: VecDeque::new() };
-                scan.start_read().await?;
-                let mut cursor = Self { block: Arc::default(), index: 0, scan: Some(scan) };
-                cursor.load_block().await.map(|()| cursor)
-            }
+            SortedEntries::Stored(run, pointers) => (*run, pointers),
+        };
+        let (archive, unread) = (archive.clone(), pointers.iter().rev().cloned().collect());
+        let (read, blocks, pack_index) = Default::default();
+        let mut scan =
+            Box::new(RunScan { archive, run, stripe_hashes, unread, read, blocks, pack_index });
+        scan.start_read().await?;
+        Ok(Self(match scan.take_block().await? {
+            Some((body, decoder)) => Source::Stored { body, decoder, scan },
+            None => Source::Ended,
+        }))
+    }
+
+    /// Returns the current entry, unless the entries have ended.
+    #[inline]
+    pub fn get_entry(&self) -> Option<Entry<'_>> {
+        match &self.0 {
+            Source::InMemory { list, index } => list.get_entry(*index),
+            Source::Stored { body, decoder, .. } => Some(decoder.entry.borrow_from(body)),
+            Source::Ended => None,
         }
     }
 
-    /// Returns the current entry, unless the log has ended.
-    pub fn get_entry(&self) -> Option<Entry<'_>> {
-        self.block.get_entry(self.index)
-    }
-
     pub async fn advance(&mut self) -> Result<(), ArchiveError> {
-        self.index += 1;
-        if self.get_entry().is_some() { Ok(()) } else { Box::pin(self.load_block()).await }
+        if self.advance_in_block() { Ok(()) } else { Box::pin(self.advance_to_next_block()).await }
     }
 
-    async fn load_block(&mut self) -> Result<(), ArchiveError> {
-        if let Some(scan) = &mut self.scan
-            && let Some(block) = scan.take_block().await?
-        {
-            (self.block, self.index) = (Arc::new(block), 0);
+    /// Returns `false` if [`Self::advance_to_next_block`] must follow.
+    #[inline]
+    pub(super) fn advance_in_block(&mut self) -> bool {
+        match &mut self.0 {
+            Source::InMemory { list, index } => {
+                *index += 1;
+                list.prefetch_after(*index);
+                true
+            }
+            Source::Stored { body, decoder, .. } => decoder.advance(body) == Some(true),
+            Source::Ended => true,
+        }
+    }
+
+    pub(super) async fn advance_to_next_block(&mut self) -> Result<(), ArchiveError> {
+        if let Source::Stored { body, decoder, scan } = &mut self.0 {
+            decoder.advance(body).ok_or_else(|| build_block_error(scan.run, scan.pack_index))?;
+            match scan.take_block().await? {
+                Some(block) => (*body, *decoder) = block,
+                None => self.0 = Source::Ended,
+            }
         }
         Ok(())
     }
@@ -60,15 +91,18 @@ impl Cursor {
 struct RunScan {
     archive: Archive,
     run: RunName,
+    stripe_hashes: Option<Arc<BTreeSet<u32>>>,
     /// The blocks that no request covers yet, next one last.
     unread: Vec<BlockPointer>,
     /// A request for adjacent blocks of entries.
     read: Option<(Vec<BlockPointer>, ReadTask)>,
     blocks: VecDeque<(BlockPointer, Bytes)>,
+    /// The pack of the current block.
+    pack_index: u32,
 }
 
 impl RunScan {
-    async fn take_block(&mut self) -> Result<Option<EntryList>, ArchiveError> {
+    async fn take_block(&mut self) -> Result<Option<(Bytes, BlockDecoder)>, ArchiveError> {
         if self.blocks.is_empty()
             && let Some((pointers, task)) = self.read.take()
         {
@@ -79,25 +113,43 @@ impl RunScan {
             }
             self.start_read().await?;
         }
-        let block = self.blocks.pop_front();
-        block
-            .map(|(pointer, block)| self.archive.decode_entries(self.run, &pointer, block))
-            .transpose()
+        let Some((pointer, block)) = self.blocks.pop_front() else { return Ok(None) };
+        self.pack_index = pointer.pack_index;
+        self.archive.open_block(self.run, &pointer, block).map(Some)
+    }
+
+    /// Returns whether the next of `unread` can lead to one of `stripe_hashes`.
+    fn is_next_selected(&self) -> bool {
+        let mut hashes = self.unread.iter().rev().map(|pointer| pointer.first.0.get_stripe_hash());
+        let (Some(selected), Some(first)) = (&self.stripe_hashes, hashes.next()) else {
+            return true;
+        };
+        let last = hashes.next().unwrap_or(u32::MAX);
+        selected.range(first..).next().is_some_and(|hash| *hash <= last)
     }
 
     async fn start_read(&mut self) -> Result<(), ArchiveError> {
-        while let Some(pointer) = self.unread.pop_if(|pointer| pointer.is_directory) {
-            let pointers = self.archive.read_directory(self.run, &pointer).await?;
-            self.unread.extend(pointers.into_iter().rev());
-        }
-        let Some(first) = self.unread.pop() else { return Ok(()) };
+        let first = loop {
+            let is_selected = self.is_next_selected();
+            match self.unread.pop() {
+                None => return Ok(()),
+                Some(_) if !is_selected => {}
+                Some(pointer) if pointer.is_directory => {
+                    let pointers = self.archive.read_directory(self.run, &pointer).await?;
+                    self.unread.extend(pointers.into_iter().rev());
+                }
+                Some(pointer) => break pointer,
+            }
+        };
         let (pack_index, mut bytes) = (first.pack_index, first.bytes.clone());
         let mut pointers = vec![first];
-        while let Some(next) = self.unread.pop_if(|next| {
-            !next.is_directory
-                && (next.pack_index, next.bytes.start) == (pack_index, bytes.end)
-                && bytes.end - bytes.start < READ_BYTES
-        }) {
+        while self.is_next_selected()
+            && let Some(next) = self.unread.pop_if(|next| {
+                !next.is_directory
+                    && (next.pack_index, next.bytes.start) == (pack_index, bytes.end)
+                    && bytes.end - bytes.start < READ_BYTES
+            })
+        {
             bytes.end = next.bytes.end;
             pointers.push(next);
         }

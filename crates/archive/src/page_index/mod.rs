@@ -2,18 +2,25 @@
 //!
 //! A run holds the entries of one range of the log. Its packs have compressed blocks of entries,
 //! and directory blocks above them. Its root is written last, and holds the top of the directory and
-//! the range's truncations. Sixteen adjacent runs are merged into one.
+//! the range's truncations, or the top of their directory. Sixteen adjacent runs are merged into one.
 //!
 //! The index is derived from the segments, which replace any run that is missing or damaged. So two
 //! writers need no lock. See journal/design/archive/page-index.md.
 
+mod block;
 mod build;
 mod cursor;
 mod entries;
+mod merge;
 mod plan;
 mod run;
+mod run_builder;
 mod run_writer;
 mod sorted_log;
+mod truncations;
+mod varint;
+
+use std::collections::BTreeSet;
 
 use object_store::path::Path;
 use surgepage_format::Position;
@@ -27,6 +34,7 @@ pub use self::plan::{INDEX_LEVEL_COUNT, IndexPlan, get_level_bytes};
 pub(crate) use self::run::BlockPointer;
 pub(crate) use self::sorted_log::SortedEntries;
 pub use self::sorted_log::{LogSorter, SortedLog};
+pub(crate) use self::truncations::{build_truncation_key, decode_truncation};
 use crate::archive::parse_name_fields;
 use crate::lineage_filter::{LogObject, format_origin};
 use crate::{Archive, ArchiveError, SegmentRange};
@@ -62,6 +70,11 @@ impl RunName {
         (start < end).then_some(Self { range, id, last_segment: (Position(segment_end), origin) })
     }
 
+    /// Returns the run's random id.
+    pub fn get_id(self) -> u64 {
+        self.id
+    }
+
     /// Returns the name of the run's root.
     pub fn to_path(self) -> Path {
         let Self { range: SegmentRange { end, start }, id, last_segment: (segment_end, origin) } =
@@ -90,6 +103,20 @@ impl Archive {
     async fn list_all_runs(&self) -> Result<Vec<RunName>, ArchiveError> {
         let objects = self.list_directory(&ROOT_DIRECTORY.into()).await?;
         Ok(objects.iter().filter_map(|object| RunName::from_path(&object.location)).collect())
+    }
+
+    /// Returns the end and the id of each run that has packs, but is not among `runs`. Its writer is
+    /// at work, or has crashed.
+    pub async fn list_unfinished_runs(
+        &self,
+        runs: &[RunName],
+    ) -> Result<Vec<(Position, u64)>, ArchiveError> {
+        let ids = BTreeSet::from_iter(runs.iter().map(|run| run.id));
+        let directories = self.backend.list_subdirectories(&PACK_DIRECTORY.into()).await?;
+        let names = directories.iter().filter_map(parse_name_fields);
+        Ok(names
+            .filter_map(|[end, id]| (!ids.contains(&id)).then_some((Position(end), id)))
+            .collect())
     }
 
     /// Deletes `runs`. A reader that still uses one of them lists the index again.

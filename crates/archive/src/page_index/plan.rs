@@ -81,11 +81,17 @@ impl IndexPlan {
         })
     }
 
+    /// Returns whether the log is long enough for runs of `level`.
+    pub fn has_level(&self, level: usize) -> bool {
+        let log_bytes = self.log.end.bytes_since(self.log.start);
+        level <= 1
+            || (level < INDEX_LEVEL_COUNT && get_level_bytes(level) * MIN_RUNS_PER_LOG <= log_bytes)
+    }
+
     /// Returns the ranges of the runs of `level` whose parts are all indexed, oldest first.
     pub fn list_merge_ranges(&self, level: usize) -> impl Iterator<Item = SegmentRange> {
         let (level_bytes, part_bytes) = (get_level_bytes(level), get_level_bytes(level - 1));
-        let is_allowed = level == 1
-            || level_bytes * MIN_RUNS_PER_LOG <= self.log.end.bytes_since(self.log.start);
+        let is_allowed = self.has_level(level);
         let share_chunk = |left: &SegmentRange, right: &SegmentRange, chunk_bytes| {
             (left.end.0 - 1) / chunk_bytes == (right.end.0 - 1) / chunk_bytes
         };

@@ -2,6 +2,7 @@
 //! and the positions of a page. The absence or the damage of an object is never cached.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,9 +10,11 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
+use surgepage_protocol::shard::ShardId;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use super::file_size::SizeQuery;
 use crate::{ArchiveError, SegmentRange};
 
 /// The memory of a key, and of the cache's bookkeeping for it.
@@ -26,6 +29,7 @@ pub(super) enum CacheKey {
     Page(PageId, Position),
     /// The positions of a page's latest [`Self::Page`] keys.
     PagePositions(PageId),
+    FileSize(SizeQuery, BTreeSet<ShardId>),
     Root(u64),
     Directory(u64, u32, u64),
     Entries(u64, u32, u64),

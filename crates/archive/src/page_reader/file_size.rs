@@ -2,7 +2,10 @@
 //!
 //! Each part of the log knows the highest block that it has written. If a later truncation has
 //! removed that block, the file may be sparse below the cut, so the pages there are checked.
+//! Below those, only the parts that have written higher blocks are searched, for the hole's stripes.
 
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use futures_util::future::{LocalBoxFuture, try_join_all};
@@ -11,15 +14,22 @@ use surgepage_format::{FileId, PageId, Position};
 use surgepage_protocol::page_interval::PageContent;
 use surgepage_protocol::shard::{STRIPE_PAGES, ShardId, ShardSet};
 
+use super::cache::CacheKey;
 use super::unindexed_log::FileChange;
-use super::{FileTruncations, LoadedPart, LogPart, PageReader};
-use crate::page_index::{Cursor, EntryKind, Key, SortedLog};
+use super::{LoadedPart, LogPart, PageReader};
+use crate::page_index::{Cursor, Entry, EntryKind, Key, SortedLog};
 use crate::source::convert_shards;
 use crate::{ArchiveError, Extent, SegmentRange};
 
+/// For a hole with more stripes, every block of a run is read.
+const MAX_SELECTED_STRIPE_COUNT: u64 = 1 << 16;
+
+/// Each takes about 1 MiB.
+const MAX_SCANS_IN_FLIGHT: usize = 4;
+
 /// Asks for the size of `file` at `end`, as if it were then truncated to `max_size`.
-#[derive(Clone, Copy)]
-struct SizeQuery {
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct SizeQuery {
     file: FileId,
     end: Position,
     max_size: u64,
@@ -30,6 +40,32 @@ struct QueryLog<'a> {
     parts: Vec<LogPart>,
     tail: &'a [Arc<SortedLog>],
     end: Position,
+}
+
+/// The last [`EntryKind::HighestBlock`] of a file in one part of a [`QueryLog`].
+struct SizeMark {
+    part_index: usize,
+    position: Position,
+    block_count: u64,
+}
+
+/// The truncations of a file that are lower than all later ones, as positions and block counts.
+/// Both ascend.
+#[derive(Default)]
+struct FileTruncations(Vec<(Position, u32)>);
+
+impl FileTruncations {
+    /// Takes the truncations in log order.
+    fn push_truncation(&mut self, position: Position, block_count: u32) {
+        while self.0.pop_if(|(_, earlier_count)| *earlier_count >= block_count).is_some() {}
+        self.0.push((position, block_count));
+    }
+
+    /// Returns the lowest block count after `start`.
+    fn find_limit(&self, start: Position) -> u64 {
+        let index = self.0.partition_point(|(position, _)| *position <= start);
+        self.0.get(index).map_or(u64::MAX, |(_, block_count)| u64::from(*block_count))
+    }
 }
 
 impl PageReader {
@@ -52,9 +88,12 @@ impl PageReader {
         shards: &'a ShardSet,
         tail: &'a [Arc<SortedLog>],
     ) -> LocalBoxFuture<'a, Result<u64, ArchiveError>> {
-        Box::pin(self.retry_with_new_listing(async move || {
+        let compute_size = self.retry_with_new_listing(async move || {
             self.compute_file_size(query, shards, tail).await
-        }))
+        });
+        let key = CacheKey::FileSize(query, shards.0.clone());
+        let count_bytes = |_: &u64| shards.0.len() * 2 * size_of::<ShardId>();
+        Box::pin(async move { Ok(*self.cache.load_value(key, compute_size, count_bytes).await?) })
     }
 
     async fn read_source_size(
@@ -84,13 +123,15 @@ impl PageReader {
         let start = bases.iter().map(|base| base.start).min().unwrap_or(archived);
         let parts = self.list_parts(SegmentRange { start, end: archived }).await?;
         let log = QueryLog { parts, tail, end };
-        let (marks, mut truncations) = self.find_highest_blocks(file, &log).await?;
+        let (mut marks, mut truncations) = self.find_highest_blocks(file, &log).await?;
         // The query's limit acts as a truncation after every record.
-        truncations.0.extend(query.max_size.try_into().map(|limit| (Position::MAX, limit)));
-        let find_limit = |start| truncations.find_limit(SegmentRange { start, end: Position::MAX });
+        if let Ok(limit) = query.max_size.try_into() {
+            truncations.push_truncation(Position::MAX, limit);
+        }
+        let find_limit = |start| truncations.find_limit(start);
         // A page exists at `size` - 1, and none from `max_size` on.
         let (mut size, mut max_size) = (0, 0);
-        for (position, block_count) in marks {
+        for &SizeMark { position, block_count, .. } in &marks {
             let limit = find_limit(position);
             size = size.max(if block_count <= limit { block_count } else { 0 });
             max_size = max_size.max(block_count.min(limit));
@@ -125,26 +166,45 @@ impl PageReader {
             max_size = max_size.min(blocks.start);
         }
         if max_size > size {
-            size = size.max(self.scan_for_file_size(file, &log, &truncations).await?);
+            marks.retain(|mark| mark.block_count.min(find_limit(mark.position)) > size);
+            let stripe_hashes = hash_stripes(file, size..max_size).map(Arc::new);
+            let scans = stream::iter(&marks).map(|SizeMark { part_index, .. }| {
+                self.scan_part(file, (&log, *part_index), &truncations, stripe_hashes.clone())
+            });
+            let scans = scans.buffer_unordered(MAX_SCANS_IN_FLIGHT);
+            size = scans.try_fold(size, async |left, right| Ok(left.max(right))).await?;
         }
         Ok(size)
     }
 
-    /// Returns each part's last size of `file` with its position, and the file's truncations.
+    /// Returns the mark of each part that has written `file`, and the file's truncations.
     async fn find_highest_blocks(
         &self,
         file: FileId,
         log: &QueryLog<'_>,
-    ) -> Result<(Vec<(Position, u64)>, FileTruncations), ArchiveError> {
-        let searches = stream::iter(0..log.parts.len() + log.tail.len()).map(async |index| {
-            let (mut mark, mut truncations) = (None, Vec::new());
-            match self.load_query_part(log, index).await? {
+    ) -> Result<(Vec<SizeMark>, FileTruncations), ArchiveError> {
+        let searches = stream::iter(0..log.parts.len() + log.tail.len()).map(async |part_index| {
+            let (mut mark, mut truncations) = (None, FileTruncations::default());
+            match self.load_query_part(log, part_index).await? {
                 LoadedPart::Sorted(sorted) => {
                     let window = SegmentRange { end: log.end, ..sorted.range };
-                    let (marks, _) =
-                        self.find_entries(&sorted, Key::for_file_size(file), window).await?;
-                    mark = marks.get_entry(0).map(|mark| (mark.position, mark.get_block_count()));
-                    truncations.extend(sorted.list_truncations(file, log.end));
+                    let set_mark = |entry: Entry| {
+                        mark = Some((entry.position, entry.get_block_count()));
+                        ControlFlow::Break(())
+                    };
+                    let add_truncation = |position, block_count| {
+                        truncations.0.push((position, block_count));
+                        ControlFlow::Continue(())
+                    };
+                    let _ = tokio::try_join!(
+                        self.visit_entries(
+                            &sorted.entries,
+                            Key::for_file_size(file),
+                            window,
+                            set_mark
+                        ),
+                        self.visit_truncations(&sorted, file, window, add_truncation)
+                    )?;
                 }
                 LoadedPart::Unindexed(unindexed, window) => {
                     let mut size = 0;
@@ -156,59 +216,66 @@ impl PageReader {
                         FileChange::Record { .. } => {}
                         FileChange::Truncation { block_count } => {
                             size = size.min(block_count.into());
-                            truncations.push((position, block_count));
+                            truncations.push_truncation(position, block_count);
                         }
                     };
                     unindexed.visit_changes(self.get_format(), (file, None), window, add_change)?;
                 }
             }
-            Ok::<_, ArchiveError>((mark, truncations))
+            let mark =
+                mark.map(|(position, block_count)| SizeMark { part_index, position, block_count });
+            Ok::<_, ArchiveError>((mark, truncations.0))
         });
         let mut searches = searches.buffer_unordered(self.options.runs_in_flight);
-        let (mut marks, mut truncations) = (Vec::new(), Vec::new());
+        let (mut marks, mut unsorted) = (Vec::new(), Vec::new());
         while let Some((mark, part_truncations)) = searches.try_next().await? {
             marks.extend(mark);
-            truncations.extend(part_truncations);
+            unsorted.extend(part_truncations);
         }
-        Ok((marks, FileTruncations(truncations)))
+        unsorted.sort_unstable();
+        let mut truncations = FileTruncations::default();
+        unsorted
+            .into_iter()
+            .for_each(|(position, count)| truncations.push_truncation(position, count));
+        Ok((marks, truncations))
     }
 
-    /// Reads all of `log`, and returns 1 + the highest block of `file` whose record has survived.
-    async fn scan_for_file_size(
+    /// Returns 1 + the highest block of `file` whose record in one part of `log` has survived. With
+    /// `stripe_hashes`, it may miss the blocks of other stripes.
+    async fn scan_part(
         &self,
         file: FileId,
-        log: &QueryLog<'_>,
+        (log, part_index): (&QueryLog<'_>, usize),
         truncations: &FileTruncations,
+        stripe_hashes: Option<Arc<BTreeSet<u32>>>,
     ) -> Result<u64, ArchiveError> {
         let mut size = 0;
         let mut add_record = |block: u32, position| {
-            if u64::from(block) >= size
-                && position <= log.end
-                && truncations.find_removal(PageId { file, block }, Position::MAX) < Some(position)
+            if position <= log.end
+                && (size..truncations.find_limit(position)).contains(&block.into())
             {
                 size = u64::from(block) + 1;
             }
         };
-        for index in 0..log.parts.len() + log.tail.len() {
-            match self.load_query_part(log, index).await? {
-                LoadedPart::Sorted(sorted) => {
-                    let mut cursor = Cursor::open(&self.archive, &sorted).await?;
-                    while let Some(entry) = cursor.get_entry() {
-                        let page_id = entry.key.get_page_id();
-                        if (entry.kind, page_id.file) == (EntryKind::Record, file) {
-                            add_record(page_id.block, entry.position);
-                        }
-                        cursor.advance().await?;
+        match self.load_query_part(log, part_index).await? {
+            LoadedPart::Sorted(sorted) => {
+                let mut cursor =
+                    Cursor::open(&self.archive, &sorted.entries, stripe_hashes).await?;
+                while let Some(entry) = cursor.get_entry() {
+                    let page_id = entry.key.get_page_id();
+                    if (entry.kind, page_id.file) == (EntryKind::Record, file) {
+                        add_record(page_id.block, entry.position);
                     }
+                    cursor.advance().await?;
                 }
-                LoadedPart::Unindexed(unindexed, window) => {
-                    let add_change = |position, change: FileChange| {
-                        if let FileChange::Record { block, .. } = change {
-                            add_record(block, position);
-                        }
-                    };
-                    unindexed.visit_changes(self.get_format(), (file, None), window, add_change)?;
-                }
+            }
+            LoadedPart::Unindexed(unindexed, window) => {
+                let add_change = |position, change: FileChange| {
+                    if let FileChange::Record { block, .. } = change {
+                        add_record(block, position);
+                    }
+                };
+                unindexed.visit_changes(self.get_format(), (file, None), window, add_change)?;
             }
         }
         Ok(size)
@@ -224,4 +291,15 @@ impl PageReader {
             None => Ok(LoadedPart::Sorted(log.tail[index - log.parts.len()].clone())),
         }
     }
+}
+
+/// Returns the hashes of the stripes that hold the non-empty `blocks`, unless there are too many.
+fn hash_stripes(file: FileId, blocks: Range<u64>) -> Option<BTreeSet<u32>> {
+    let stripe_pages = u64::from(STRIPE_PAGES);
+    let stripes = blocks.start / stripe_pages..blocks.end.div_ceil(stripe_pages);
+    let hash_stripe = |stripe| {
+        Key::for_page(PageId { file, block: (stripe * stripe_pages) as u32 }).get_stripe_hash()
+    };
+    (stripes.end - stripes.start <= MAX_SELECTED_STRIPE_COUNT)
+        .then(|| stripes.map(hash_stripe).collect())
 }

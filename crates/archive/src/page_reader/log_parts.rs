@@ -1,4 +1,4 @@
-//! Covers a range of the log with runs and segments, and finds a key in one of them.
+//! Covers a range of the log with runs and segments.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, MutexGuard};
@@ -11,7 +11,7 @@ use super::PageReader;
 use super::cache::CacheKey;
 use super::segments::IndexGap;
 use super::unindexed_log::UnindexedLog;
-use crate::page_index::{EntryList, Key, LogSorter, RunName, SortedEntries, SortedLog};
+use crate::page_index::{RunName, SortedLog};
 use crate::{ArchiveError, SegmentRange};
 
 /// A superseded run outlives this age of a listing.
@@ -21,10 +21,10 @@ const MAX_RUN_LISTING_AGE: Duration = Duration::from_secs(5);
 const UNUSABLE_RUN_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// A run or consecutive segments.
-pub(crate) struct LogPart {
+pub(super) struct LogPart {
     source: PartSource,
     /// What it contributes to its range.
-    pub window: SegmentRange,
+    window: SegmentRange,
 }
 
 enum PartSource {
@@ -37,7 +37,7 @@ enum PartSource {
 }
 
 /// A range of the log, and the run that holds it, if any does.
-pub(super) type RunCover = (SegmentRange, Option<RunName>);
+pub(crate) type RunCover = (SegmentRange, Option<RunName>);
 
 /// The contents of a [`LogPart`].
 pub(super) enum LoadedPart {
@@ -46,18 +46,8 @@ pub(super) enum LoadedPart {
     Unindexed(Arc<UnindexedLog>, SegmentRange),
 }
 
-impl LogPart {
-    /// Returns how much of its window no run holds.
-    pub fn count_unindexed_bytes(&self) -> u64 {
-        match self.source {
-            PartSource::Run(_) => 0,
-            PartSource::Segments { .. } => self.window.end.bytes_since(self.window.start),
-        }
-    }
-}
-
 impl PageReader {
-    pub(super) async fn list_usable_runs(&self) -> Result<Arc<Vec<RunName>>, ArchiveError> {
+    pub(crate) async fn list_usable_runs(&self) -> Result<Arc<Vec<RunName>>, ArchiveError> {
         let list_runs = async {
             let mut runs = self.archive.list_runs().await?;
             let mut unusable_runs = self.lock_unusable_runs();
@@ -82,17 +72,8 @@ impl PageReader {
         &self,
         range: SegmentRange,
     ) -> Result<Vec<LogPart>, ArchiveError> {
-        self.list_parts_from(range, Position(0)).await
-    }
-
-    /// Like [`Self::list_parts`], but uses no run that starts before `min_run_start`.
-    pub(crate) async fn list_parts_from(
-        &self,
-        range: SegmentRange,
-        min_run_start: Position,
-    ) -> Result<Vec<LogPart>, ArchiveError> {
         let mut parts = Vec::new();
-        for (window, run) in self.cover_with_runs(range, min_run_start).await? {
+        for (window, run) in self.cover_with_runs(range, Position(0)).await? {
             if let Some(run) = run {
                 parts.push(LogPart { source: PartSource::Run(run), window });
                 continue;
@@ -112,7 +93,7 @@ impl PageReader {
 
     /// Divides `range` into the fewest runs and the gaps between them, in log order. It uses no run
     /// that starts before `min_run_start`.
-    pub(super) async fn cover_with_runs(
+    pub(crate) async fn cover_with_runs(
         &self,
         range: SegmentRange,
         min_run_start: Position,
@@ -147,81 +128,5 @@ impl PageReader {
                 )
             }
         })
-    }
-
-    /// Returns the run of `part`, or else sorts its window.
-    pub(crate) async fn sort_part(&self, part: &LogPart) -> Result<Arc<SortedLog>, ArchiveError> {
-        match self.load_part(part).await? {
-            LoadedPart::Sorted(log) => Ok(log),
-            LoadedPart::Unindexed(log, window) => {
-                let mut sorter = LogSorter::new(window);
-                log.split_batches(self.get_format(), window, &mut sorter)?;
-                Ok(sorter.finish(window.end).into())
-            }
-        }
-    }
-
-    /// Returns the entries of `key` in `window` back to the last base, newest first, and whether
-    /// there is a base.
-    pub(super) async fn find_entries(
-        &self,
-        log: &SortedLog,
-        key: Key,
-        mut window: SegmentRange,
-    ) -> Result<(EntryList, bool), ArchiveError> {
-        let mut entries = EntryList::default();
-        while let Some(block) = self.find_block(log, (key, window.end)).await? {
-            for entry in block.find_entries(key, window).rev() {
-                entries.push_entry(entry);
-                if entry.is_base(self.get_format()) {
-                    return Ok((entries, true));
-                }
-            }
-            // The key's earlier entries can be in the previous block.
-            match block.get_entry(0) {
-                Some(first) if first.key == key && window.contains(first.position) => {
-                    window.end = Position(first.position.0 - 1)
-                }
-                _ => break,
-            }
-        }
-        Ok((entries, false))
-    }
-
-    /// Returns the last block that starts at or before `target`.
-    async fn find_block(
-        &self,
-        log: &SortedLog,
-        target: (Key, Position),
-    ) -> Result<Option<Arc<EntryList>>, ArchiveError> {
-        let (run, root) = match &log.entries {
-            SortedEntries::InMemory(entries) => return Ok(Some(entries.clone())),
-            SortedEntries::Stored(run, pointers) => (*run, pointers),
-        };
-        let mut directory: Option<Arc<Vec<_>>> = None;
-        loop {
-            let pointers = directory.as_deref().unwrap_or(root);
-            let count = pointers.partition_point(|pointer| pointer.first <= target);
-            let Some(pointer) = pointers[..count].last() else { return Ok(None) };
-            let (pack_index, offset) = (pointer.pack_index, pointer.bytes.start);
-            if !pointer.is_directory {
-                let (key, read) = (
-                    CacheKey::Entries(run.id, pack_index, offset),
-                    self.archive.read_entries(run, pointer),
-                );
-                return self
-                    .cache
-                    .load_value(key, read, EntryList::get_memory_bytes)
-                    .await
-                    .map(Some);
-            }
-            let (key, read) = (
-                CacheKey::Directory(run.id, pack_index, offset),
-                self.archive.read_directory(run, pointer),
-            );
-            directory = Some(
-                self.cache.load_value(key, read, |pointers| size_of_val(&pointers[..])).await?,
-            );
-        }
     }
 }

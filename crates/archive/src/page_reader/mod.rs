@@ -8,6 +8,7 @@ mod cache;
 mod file_size;
 mod log_parts;
 mod log_scan;
+mod run_search;
 mod segments;
 mod snapshots;
 mod unindexed_log;
@@ -26,16 +27,20 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
 
 use self::cache::{CacheKey, Listing, ObjectCache};
-use self::log_parts::LoadedPart;
-pub(crate) use self::log_parts::LogPart;
+pub(crate) use self::log_parts::RunCover;
+use self::log_parts::{LoadedPart, LogPart};
 use self::log_scan::{LogScanner, PageScan};
+use self::run_search::PageChanges;
 use self::segments::{IndexGap, SegmentLoader};
 use self::snapshots::{ShardBase, SnapshotListing};
-use crate::page_index::{Entry, EntryList, Key, RunName, SortedLog};
+use crate::page_index::{Entry, RunName, SortedLog};
 use crate::{Archive, ArchiveError, SegmentRange};
 
 /// How many steps of page reads send requests at once. A search of the runs has tens in flight.
 const MAX_SEARCHES_IN_FLIGHT: usize = 64;
+
+/// The entries that a read keeps of all runs. The others are read again when they are applied.
+const MAX_KEPT_ENTRY_BYTES: usize = 1 << 20;
 
 /// The resources of a [`PageReader`].
 #[derive(Clone)]
@@ -67,26 +72,6 @@ pub struct PageReader {
     /// A holder waits neither for `scanner` nor for `source`.
     search_permits: Semaphore,
     source: OnceCell<Option<Box<PageReader>>>,
-}
-
-/// The position and the block count of each truncation of one file, in any order.
-pub(crate) struct FileTruncations(pub Vec<(Position, u32)>);
-
-impl FileTruncations {
-    /// Returns the position of the last one up to `end` that removes `page_id`.
-    pub fn find_removal(&self, page_id: PageId, end: Position) -> Option<Position> {
-        let removals = self
-            .0
-            .iter()
-            .filter(|(position, block_count)| *position <= end && page_id.block >= *block_count);
-        removals.map(|(position, _)| *position).max()
-    }
-
-    /// Returns the lowest block count in `window`.
-    pub fn find_limit(&self, window: SegmentRange) -> u64 {
-        let truncations = self.0.iter().filter(|(position, _)| window.contains(*position));
-        truncations.map(|(_, block_count)| u64::from(*block_count)).min().unwrap_or(u64::MAX)
-    }
 }
 
 /// Advances a page, which has `content` at `start`, by its `entries` and its last `removal`.
@@ -121,15 +106,6 @@ fn check_overwritten(
     damage: Option<ArchiveError>,
 ) -> Result<PageContent, ArchiveError> {
     damage.filter(|_| content == PageContent::Damaged).map_or(Ok(content), Err)
-}
-
-/// What one part of the log holds of a page.
-struct PageChanges {
-    /// From the last base on, newest first.
-    entries: EntryList,
-    removal: Option<Position>,
-    /// Whether the page does not depend on earlier parts.
-    is_sufficient: bool,
 }
 
 /// A part of the log that a page needs.
@@ -237,9 +213,8 @@ impl PageReader {
             };
         for log in tail {
             let window = SegmentRange { end: position, start };
-            let PageChanges { entries, removal, .. } =
-                self.find_changes(log, page_id, window).await?;
-            apply_changes(self.get_format(), (&mut content, start), entries.iter().rev(), removal);
+            let changes = self.find_changes(log.clone(), page_id, window).await?;
+            Box::pin(self.apply_page_changes(page_id, (&mut content, start), changes)).await?;
         }
         check_overwritten(content, damage)
     }
@@ -316,11 +291,11 @@ impl PageReader {
             Ok(page) => (page, None),
             Err(error) => ((PageContent::Damaged, base.start), Some(error)),
         };
-        let format = self.get_format();
         for part in page_parts.into_iter().rev() {
             match part {
-                PagePart::Searched(PageChanges { entries, removal, .. }) => {
-                    apply_changes(format, (&mut content, start), entries.iter().rev(), removal)
+                PagePart::Searched(changes) => {
+                    Box::pin(self.apply_page_changes(page_id, (&mut content, start), changes))
+                        .await?
                 }
                 PagePart::Unindexed(gap) => {
                     let scan = PageScan { page_id, content, content_position: start, gap };
@@ -355,30 +330,20 @@ impl PageReader {
                 return Ok(PagePart::Unindexed(IndexGap { window, listing_start: range.start }));
             };
             let log = self.load_root(run).await?;
-            self.find_changes(&log, page_id, window).await.map(PagePart::Searched)
+            self.find_changes(log, page_id, window).await.map(PagePart::Searched)
         });
         let (mut searches, mut page_parts) =
             (searches.buffered(self.options.runs_in_flight), Vec::new());
+        let mut available_bytes = MAX_KEPT_ENTRY_BYTES;
         while !matches!(page_parts.last(), Some(PagePart::Searched(last)) if last.is_sufficient)
-            && let Some(part) = searches.try_next().await?
+            && let Some(mut part) = searches.try_next().await?
         {
+            if let PagePart::Searched(changes) = &mut part {
+                changes.limit_memory(&mut available_bytes);
+            }
             page_parts.push(part);
         }
         Ok(page_parts)
-    }
-
-    async fn find_changes(
-        &self,
-        log: &SortedLog,
-        page_id: PageId,
-        window: SegmentRange,
-    ) -> Result<PageChanges, ArchiveError> {
-        let truncations = FileTruncations(log.list_truncations(page_id.file, window.end).collect());
-        let removal =
-            truncations.find_removal(page_id, window.end).filter(|removal| *removal > window.start);
-        let window = SegmentRange { start: removal.unwrap_or(window.start), ..window };
-        let (entries, has_base) = self.find_entries(log, Key::for_page(page_id), window).await?;
-        Ok(PageChanges { entries, removal, is_sufficient: has_base || removal.is_some() })
     }
 
     /// Runs `read`, and again with new listings if an object that they name is gone or unusable.

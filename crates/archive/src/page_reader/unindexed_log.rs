@@ -100,17 +100,6 @@ impl UnindexedLog {
         log_bytes + size_of_val(&self.batches[..]) + size_of_val(&self.batch_indexes[..])
     }
 
-    /// Passes each batch that overlaps `window` to `sink`.
-    pub(super) fn split_batches(
-        &self,
-        format: &dyn RecordFormat,
-        window: SegmentRange,
-        sink: &mut dyn RecordSink,
-    ) -> Result<(), ArchiveError> {
-        let mut batches = self.batches.iter().filter(|batch| overlaps_window(batch, window));
-        batches.try_for_each(|batch| split_batch(format, batch, sink))
-    }
-
     /// Passes the changes of `file` in `window` to `visit`, in log order. With `block`, it omits
     /// the records of other blocks.
     pub(super) fn visit_changes(

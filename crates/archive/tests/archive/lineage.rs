@@ -13,11 +13,11 @@ use surgepage_protocol::{Epoch, Term};
 use crate::fixture::{Fixture, SHARD_COUNT};
 use crate::pages::expire_log;
 
-const LOST_ORIGIN: Origin = Origin { epoch: Epoch(7), term: Term(1) };
-const NEW_ORIGIN: Origin = Origin { epoch: Epoch(8), term: Term(1_000_001) };
+pub const LOST_ORIGIN: Origin = Origin { epoch: Epoch(7), term: Term(1) };
+pub const NEW_ORIGIN: Origin = Origin { epoch: Epoch(8), term: Term(1_000_001) };
 
 /// Makes the log with `terms` the owner, through a handle of its own, and returns its lineage.
-async fn change_owner(fixture: &Fixture, terms: &[(Position, Origin)]) -> Result<Lineage> {
+pub async fn change_owner(fixture: &Fixture, terms: &[(Position, Origin)]) -> Result<Lineage> {
     let (archive, mut lineage) = (Archive::open(&fixture.config).await?, Lineage::default());
     terms.iter().for_each(|&(start, origin)| lineage.start_term(start, origin));
     archive.claim_verified_ownership(&lineage, Position(0)).await?;

@@ -16,6 +16,7 @@ mod missing_objects;
 mod mock_store;
 mod named_objects;
 mod ownership;
+mod page_index;
 mod page_reader;
 mod pages;
 mod parallel_uploads;

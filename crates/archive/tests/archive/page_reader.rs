@@ -24,11 +24,14 @@ use crate::fixture::{Fixture, Pages, RECORD_COUNT, SHARD_COUNT, assert_error};
 use crate::pages::expire_log;
 
 /// Runs of these tests have several levels of directory blocks, and many images.
-const SMALL_BLOCKS: IndexOptions = IndexOptions {
+pub const SMALL_BLOCKS: IndexOptions = IndexOptions {
     block_bytes: 200,
     pointers_per_directory: 4,
     max_chain_bytes: 100,
     max_chain_nanos: u64::MAX,
+    max_root_truncation_count: 4,
+    is_compressed: true,
+    uploads_in_flight: 2,
 };
 
 pub fn build_reader_options(format: Arc<dyn RecordFormat>) -> ReaderOptions {
@@ -46,7 +49,7 @@ async fn build_run_with(
 ) -> Result<RunName, ArchiveError> {
     let (start, end) = (fixture.get_position(indexes.start), fixture.get_position(indexes.end));
     let reader_options = build_reader_options(Arc::new(NativeFormat::default()));
-    let writer = IndexWriter::new(fixture.archive.clone(), reader_options, options);
+    let mut writer = IndexWriter::new(fixture.archive.clone(), reader_options, options);
     writer.build_run(SegmentRange { start, end }, watch::channel(false).1).await
 }
 

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use surgepage_archive::{ArchiveError, IndexPlan, RunName, SegmentRange, get_level_bytes};
+use surgepage_archive::{ArchiveError, IndexPlan, SegmentRange, get_level_bytes};
 use surgepage_format::Position;
 use tokio::time::Instant;
 
-use super::JobResult;
+use super::job::JobResult;
+use super::rotation::compute_job_number;
 
-/// Each standby waits this much longer than the previous one, plus the time of the run's bytes.
-const TAKEOVER_DELAY: Duration = Duration::from_secs(20);
+/// The packs of an unfinished merge keep other builders away for this long, plus the time of the
+/// run's bytes.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 const MIN_BYTES_PER_SECOND: u64 = 10_000_000;
 
 /// How long a range whose log is damaged is skipped, and a server without memory builds nothing.
@@ -18,79 +20,96 @@ const RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Level {
-    has_job: bool,
+    index: usize,
+    /// The job numbers of the running jobs.
+    job_numbers: Vec<u64>,
     /// The start of the first due range and how far that is indexed, and since when that is so.
     stall: Option<((Position, Position), Instant)>,
-    /// The last run of a standby that has taken over.
-    last_run: Option<RunName>,
     /// By the start of their ranges.
     failures: BTreeMap<Position, (Instant, String)>,
     memory_retry_time: Option<Instant>,
 }
 
+/// Returns whether some builder is probably merging `range`. Each of `unfinished_runs` is an end, and
+/// the time at which it was first listed.
+pub(super) fn is_claimed<'a>(
+    range: SegmentRange,
+    mut unfinished_runs: impl Iterator<Item = &'a (Position, Instant)>,
+    now: Instant,
+) -> bool {
+    let build_time = Duration::from_secs(range.end.bytes_since(range.start) / MIN_BYTES_PER_SECOND);
+    unfinished_runs
+        .any(|(end, time)| *end == range.end && now - *time < TAKEOVER_DELAY + build_time)
+}
+
 impl Level {
-    /// Takes the due `ranges` of `plan`. While `is_throttled`, so is the level's builder.
-    pub fn observe_plan(
-        &mut self,
-        plan: &IndexPlan,
-        ranges: &[SegmentRange],
-        is_throttled: bool,
-        now: Instant,
-    ) {
+    pub fn new(index: usize) -> Self {
+        Self { index, ..Self::default() }
+    }
+
+    /// Takes the due `ranges` of `plan`, of all builders.
+    pub fn observe_plan(&mut self, plan: &IndexPlan, ranges: &[SegmentRange], now: Instant) {
         self.failures.retain(|start, _| ranges.iter().any(|range| range.start == *start));
         let first = ranges.iter().find(|range| !self.failures.contains_key(&range.start));
         let progress = first.map(|range| (range.start, plan.find_indexed_end(range.start)));
-        if is_throttled || self.stall.map(|(progress, _)| progress) != progress {
+        if self.stall.map(|(progress, _)| progress) != progress {
             self.stall = progress.map(|progress| (progress, now));
         }
-        // A duplicate shows that another builder is at work.
-        self.last_run.take_if(|own| plan.superseded_runs.iter().any(|run| run.range == own.range));
     }
 
-    /// Returns those of the due `ranges` that a server of `rank` builds now.
-    pub fn select_ranges(
-        &self,
+    /// Returns the start of the first due range that has not failed.
+    pub fn get_first_start(&self) -> Option<Position> {
+        self.stall.map(|((start, _), _)| start)
+    }
+
+    /// Takes this server's due `ranges`, and returns those of each new job, oldest first.
+    pub fn start_jobs(
+        &mut self,
         mut ranges: Vec<SegmentRange>,
-        rank: u32,
+        slot_count: usize,
         incomplete_run_delay: Duration,
         now: Instant,
-    ) -> Vec<SegmentRange> {
-        let stall_time = self.stall.map_or(Duration::ZERO, |(_, start)| now - start);
-        let is_idle = !self.has_job && self.memory_retry_time.is_none_or(|time| now >= time);
-        ranges.retain(|range| {
-            is_idle
-                && self
-                    .failures
-                    .get(&range.start)
-                    .is_none_or(|(time, _)| now - *time >= RETRY_DELAY)
-        });
-        let Some(&first) = ranges.first() else { return ranges };
-        let is_complete = |range: &SegmentRange| range.end.0.is_multiple_of(get_level_bytes(0));
-        let mut delay = if is_complete(&first) { Duration::ZERO } else { incomplete_run_delay };
-        if self.last_run.is_none() {
-            let build_seconds = first.end.bytes_since(first.start) / MIN_BYTES_PER_SECOND;
-            delay += (TAKEOVER_DELAY + Duration::from_secs(build_seconds)) * rank;
+    ) -> Vec<Vec<SegmentRange>> {
+        if self.memory_retry_time.is_some_and(|time| now < time) {
+            return Vec::new();
         }
-        let is_retry = self.failures.contains_key(&first.start);
+        let get_number = |range: &SegmentRange| compute_job_number(self.index, *range);
+        let is_overdue = |range: &SegmentRange| {
+            (self.stall).is_some_and(|((start, _), time)| {
+                start == range.start && now - time >= incomplete_run_delay
+            })
+        };
         ranges.retain(|range| {
-            (stall_time >= delay || is_retry) && (*range == first || is_complete(range))
+            let is_due = match self.failures.get(&range.start) {
+                Some((time, _)) => now - *time >= RETRY_DELAY,
+                None => range.end.0.is_multiple_of(get_level_bytes(0)) || is_overdue(range),
+            };
+            is_due && !self.job_numbers.contains(&get_number(range))
         });
-        ranges
+        let jobs = ranges.chunk_by(|left, right| get_number(left) == get_number(right));
+        let jobs = Vec::from_iter(
+            jobs.take(slot_count.saturating_sub(self.job_numbers.len())).map(Vec::from),
+        );
+        self.job_numbers.extend(jobs.iter().map(|ranges| get_number(&ranges[0])));
+        jobs
     }
 
-    pub fn start_job(&mut self) {
-        self.has_job = true;
-    }
-
-    /// Returns whether the job has built all its runs.
-    pub fn finish_job(&mut self, results: JobResult, now: Instant) -> bool {
-        self.has_job = false;
-        self.memory_retry_time = results.is_empty().then_some(now + RETRY_DELAY);
+    /// Returns whether the job of `ranges` has had no failure.
+    pub fn finish_job(
+        &mut self,
+        ranges: &[SegmentRange],
+        results: JobResult,
+        now: Instant,
+    ) -> bool {
+        self.job_numbers.retain(|number| *number != compute_job_number(self.index, ranges[0]));
+        // Another job of the level may have taken the memory, and then frees it soon.
+        let lacks_memory = results.is_empty() && self.job_numbers.is_empty();
+        self.memory_retry_time = lacks_memory.then_some(now + RETRY_DELAY);
         let mut has_succeeded = true;
         for (range, result) in results {
             has_succeeded &= result.is_ok();
             match result {
-                Ok(run) => self.last_run = Some(run),
+                Ok(_) => {}
                 Err(error @ (ArchiveError::Corrupt { .. } | ArchiveError::MissingLog { .. })) => {
                     self.failures.insert(range.start, (now, error.to_string()));
                 }
@@ -110,26 +129,62 @@ impl Level {
 mod tests {
     use super::*;
 
-    #[test]
-    fn standby_waits_for_a_stall_and_a_damaged_range_blocks_no_later_one() {
-        let end = Position(2 * get_level_bytes(0) + 1);
-        let plan = IndexPlan::new(Vec::new(), SegmentRange { start: Position(0), end });
-        let (ranges, start) = (Vec::from_iter(plan.list_unindexed_ranges()), Instant::now());
-        let select_ranges = |level: &mut Level, rank, seconds| {
-            let now = start + Duration::from_secs(seconds);
-            level.observe_plan(&plan, &ranges, false, now);
-            level.select_ranges(ranges.clone(), rank, Duration::from_secs(5), now)
-        };
-        let mut level = Level::default();
-        assert_eq!(select_ranges(&mut level, 0, 0), ranges[..2]);
-        assert_eq!(select_ranges(&mut level, 1, 10), []);
-        assert_eq!(select_ranges(&mut level, 1, 25), ranges[..2]);
-        assert_eq!(select_ranges(&mut level, 2, 25), []);
+    const INCOMPLETE_RUN_DELAY: Duration = Duration::from_secs(5);
 
-        let error = ArchiveError::MissingLog { after: Position(1) };
-        assert!(!level.finish_job(vec![(ranges[0], Err(error))], start));
-        assert_eq!(select_ranges(&mut level, 0, 30), ranges[1..2]);
+    fn create_plan(end: u64) -> (IndexPlan, Vec<SegmentRange>) {
+        let plan =
+            IndexPlan::new(Vec::new(), SegmentRange { start: Position(0), end: Position(end) });
+        let ranges = plan.list_unindexed_ranges().collect();
+        (plan, ranges)
+    }
+
+    fn start_jobs(
+        level: &mut Level,
+        end: u64,
+        slot_count: usize,
+        now: Instant,
+    ) -> Vec<Vec<SegmentRange>> {
+        let (plan, ranges) = create_plan(end);
+        level.observe_plan(&plan, &ranges, now);
+        level.start_jobs(ranges, slot_count, INCOMPLETE_RUN_DELAY, now)
+    }
+
+    #[test]
+    fn jobs_fill_the_slots_and_a_damaged_range_blocks_no_later_one() {
+        let (end, start) = (18 * get_level_bytes(0) + 1, Instant::now());
+        let (mut level, (_, ranges)) = (Level::new(0), create_plan(end));
+        assert_eq!(start_jobs(&mut level, end, 2, start), [&ranges[..8], &ranges[8..16]]);
+        assert!(start_jobs(&mut level, end, 2, start).is_empty());
+        assert_eq!(start_jobs(&mut level, end, 4, start), [&ranges[16..18]]);
+
+        let fail_job = |level: &mut Level, ranges: &[SegmentRange]| {
+            let error = ArchiveError::MissingLog { after: ranges[0].start };
+            assert!(!level.finish_job(ranges, vec![(ranges[0], Err(error))], start));
+        };
+        fail_job(&mut level, &ranges[..8]);
+        assert_eq!(start_jobs(&mut level, end, 4, start), [&ranges[1..8]]);
         assert!(level.find_failure().is_some());
-        assert_eq!(select_ranges(&mut level, 0, 60), ranges[..2]);
+        assert_eq!(level.get_first_start(), Some(ranges[1].start));
+        fail_job(&mut level, &ranges[1..8]);
+        assert_eq!(start_jobs(&mut level, end, 4, start + RETRY_DELAY), [&ranges[..8]]);
+    }
+
+    #[test]
+    fn incomplete_run_waits_for_its_delay() {
+        let (mut level, start) = (Level::new(0), Instant::now());
+        assert!(start_jobs(&mut level, 100, 1, start).is_empty());
+        let jobs = start_jobs(&mut level, 200, 1, start + INCOMPLETE_RUN_DELAY);
+        assert_eq!(jobs, [create_plan(200).1]);
+    }
+
+    #[test]
+    fn unfinished_merge_is_taken_over_after_its_time() {
+        let (end, start) = (Position(get_level_bytes(1)), Instant::now());
+        let range = SegmentRange { start: Position(0), end };
+        let is_claimed_after = |run_end, seconds| {
+            is_claimed(range, [(run_end, start)].iter(), start + Duration::from_secs(seconds))
+        };
+        assert!(is_claimed_after(end, 20));
+        assert!(!is_claimed_after(end, 40) && !is_claimed_after(end + 1, 0));
     }
 }

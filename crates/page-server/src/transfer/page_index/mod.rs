@@ -1,9 +1,11 @@
 //! Builds the archive's index by page, and scrubs the archive, on spare capacity.
 //!
-//! Each level has one builder among the first servers of the shard map. The others take over in
-//! turn if it makes no progress. Two builders only duplicate work, so they need no lock.
+//! The first servers of the shard map divide the ranges of every level by a [`Rotation`]. Two
+//! builders of one range only duplicate work, so they need no lock.
 
+mod job;
 mod level;
+mod rotation;
 mod scrub;
 mod throttle;
 
@@ -11,24 +13,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
-use surgepage_archive::{
-    Archive, ArchiveError, INDEX_LEVEL_COUNT, IndexOptions, IndexPlan, IndexWriter, ReaderOptions,
-    RunName, SegmentRange, get_level_bytes,
-};
+use surgepage_archive::{Archive, INDEX_LEVEL_COUNT, IndexPlan, RunName, SegmentRange};
 use surgepage_client::Client;
 use surgepage_format::Position;
 use surgepage_protocol::control::log::GetReplicaStatus;
 use surgepage_protocol::control::problem::{Impact, Problem};
 use tokio::sync::watch;
-use tokio::task::{JoinSet, spawn_local};
+use tokio::task::{JoinHandle, JoinSet, spawn_local};
 use tokio::time::{Instant, sleep};
 
+use self::job::{Job, JobResult, count_job_slots};
 use self::level::Level;
+use self::rotation::Rotation;
 use self::throttle::{Pace, run_throttle};
 use super::TransferError;
 use crate::background_thread::spawn_background_thread;
-use crate::memory::make_room;
 use crate::server::Server;
 
 const MAX_BUILDER_COUNT: usize = 8;
@@ -45,18 +44,10 @@ const DELETION_DELAY: Duration = Duration::from_secs(15);
 const UPLOADS_PER_INCOMPLETE_RUN: u32 = 16;
 const MAX_INCOMPLETE_RUN_DELAY: Duration = Duration::from_secs(60);
 
-/// A job of level 0 builds up to this many runs, and several at once if it has the memory.
-const MAX_RUNS_PER_JOB: usize = 16;
-const MAX_RUNS_IN_FLIGHT: u64 = 4;
-const STORE_BYTES_PER_RUN: u64 = 512 << 20;
-
-/// The peak memory of a job for each byte of its log, up to the size of a run of level 0.
-const MEMORY_PER_LOG_BYTE: u64 = 4;
+/// With more due merges of level 1 for each builder, level 0 gets only one job on each server.
+const MAX_DUE_MERGES_PER_BUILDER: usize = 2;
 
 const PROBLEM: &str = "archive_index_failing";
-
-/// The ranges of a job, each with its run or its error.
-type JobResult = Vec<(SegmentRange, Result<RunName, ArchiveError>)>;
 
 struct Indexer {
     server: Arc<Server>,
@@ -65,9 +56,12 @@ struct Indexer {
     pace: watch::Receiver<Pace>,
     is_paused: watch::Receiver<bool>,
     levels: [Level; INDEX_LEVEL_COUNT],
-    jobs: JoinSet<(usize, JobResult)>,
+    jobs: JoinSet<(Job, JobResult)>,
     /// Since when each run has been superseded.
     superseded_times: BTreeMap<RunName, Instant>,
+    deletion: Option<JoinHandle<()>>,
+    /// The end of each run that has packs but no root, and since when, by its id.
+    unfinished_runs: BTreeMap<u64, (Position, Instant)>,
     /// When a plan last found nothing to do, and where the log ended.
     completion: Option<(Instant, Position)>,
 }
@@ -86,16 +80,19 @@ pub(crate) fn start_indexer(server: Arc<Server>) -> std::io::Result<()> {
         spawn_local(run_throttle(server.clone(), pace_sender, pause_sender));
         let client = server.client.create_sibling();
         spawn_local(scrub::run_scrubber(server.clone(), client.clone(), pace.clone()));
-        let (levels, jobs, superseded_times, archive, completion) = Default::default();
+        let (jobs, superseded_times, deletion, unfinished_runs, archive, completion) =
+            Default::default();
         Indexer {
             server,
             client,
             archive,
             pace,
             is_paused,
-            levels,
+            levels: std::array::from_fn(Level::new),
             jobs,
             superseded_times,
+            deletion,
+            unfinished_runs,
             completion,
         }
         .run()
@@ -129,8 +126,14 @@ impl Indexer {
             tokio::select! {
                 () = sleep(PLAN_INTERVAL) => {}
                 Some(result) = self.jobs.join_next() => {
-                    let (level, results) = result.expect("a job does not panic");
-                    if !self.levels[level].finish_job(results, Instant::now()) {
+                    let mut has_succeeded = true;
+                    let later_results = std::iter::from_fn(|| self.jobs.try_join_next());
+                    for result in std::iter::once(result).chain(later_results) {
+                        let (job, results) = result.expect("a job does not panic");
+                        let level = &mut self.levels[job.level];
+                        has_succeeded &= level.finish_job(&job.ranges, results, Instant::now());
+                    }
+                    if !has_succeeded {
                         // The archive may have been replaced.
                         self.archive = None;
                         sleep(PLAN_INTERVAL).await;
@@ -153,7 +156,7 @@ impl Indexer {
     }
 
     async fn start_due_jobs(&mut self) -> Result<(), TransferError> {
-        let (server, Pace { received, is_throttled }) = (self.server.clone(), *self.pace.borrow());
+        let (server, received) = (self.server.clone(), self.pace.borrow().received);
         let (time, end) = self.completion.unwrap_or((Instant::now(), server.config.start_position));
         let is_idle = received <= end && time.elapsed() < IDLE_PLAN_INTERVAL;
         let Some((own_index, builder_count)) =
@@ -168,83 +171,84 @@ impl Indexer {
         let end =
             archive.get_verified_end(&self.client.call_leader(&GetReplicaStatus {}).await?)?;
         let (start, runs) = tokio::try_join!(archive.read_log_start(), archive.list_runs())?;
-        let (plan, now) = (IndexPlan::new(runs, SegmentRange { start, end }), Instant::now());
+        let plan = IndexPlan::new(runs.clone(), SegmentRange { start, end });
+        let mut due_ranges: [Vec<_>; INDEX_LEVEL_COUNT] =
+            std::array::from_fn(|level| match level {
+                0 => plan.list_unindexed_ranges().collect(),
+                _ => plan.list_merge_ranges(level).collect(),
+            });
+        let is_complete = plan.superseded_runs.is_empty() && due_ranges.iter().all(Vec::is_empty);
+        let unfinished_runs = match due_ranges[1..].iter().all(Vec::is_empty) {
+            true => Vec::new(),
+            false => archive.list_unfinished_runs(&runs).await?,
+        };
+        let (indexed_end, now) = (find_indexed_end(&server).await, Instant::now());
+        let old_runs = std::mem::take(&mut self.unfinished_runs);
+        let list_run = |(end, id)| (id, old_runs.get(&id).copied().unwrap_or((end, now)));
+        self.unfinished_runs = unfinished_runs.into_iter().map(list_run).collect();
+        (self.levels.iter_mut().zip(&due_ranges))
+            .for_each(|(level, ranges)| level.observe_plan(&plan, ranges, now));
+
+        // A merge reads pages at its start, for which earlier log would need its segments.
+        let gap_start = self.levels[0].get_first_start().unwrap_or(Position::MAX);
+        for ranges in &mut due_ranges[1..] {
+            ranges.retain(|range| range.start <= gap_start);
+        }
+        let has_merge_backlog = due_ranges[1].len() > MAX_DUE_MERGES_PER_BUILDER * builder_count;
         let config = server.config.archive.as_ref().expect("the archive is open");
         let incomplete_run_delay =
             (config.upload_interval.saturating_mul(UPLOADS_PER_INCOMPLETE_RUN))
                 .min(MAX_INCOMPLETE_RUN_DELAY);
-        let indexed_end = find_indexed_end(&server).await;
-        let mut is_complete = plan.superseded_runs.is_empty();
-        for index in 0..INDEX_LEVEL_COUNT {
-            let rank = (own_index + builder_count - index % builder_count) % builder_count;
-            let ranges = match index {
-                0 => Vec::from_iter(plan.list_unindexed_ranges()),
-                _ => Vec::from_iter(plan.list_merge_ranges(index)),
+        let rotation = Rotation::for_current_time(own_index, builder_count);
+        for (index, mut ranges) in due_ranges.into_iter().enumerate() {
+            ranges.retain(|range| {
+                range.end <= indexed_end
+                    && rotation.owns_range(index, *range)
+                    && (index == 0
+                        || !level::is_claimed(*range, self.unfinished_runs.values(), now))
+            });
+            let slot_count = match index {
+                0 if has_merge_backlog => 1,
+                _ => count_job_slots(&server, index),
             };
-            is_complete &= ranges.is_empty();
             let level = &mut self.levels[index];
-            level.observe_plan(&plan, &ranges, is_throttled, now);
-            let mut ranges = level.select_ranges(ranges, rank as u32, incomplete_run_delay, now);
-            ranges.retain(|range| range.end <= indexed_end);
-            ranges.truncate(if index == 0 { MAX_RUNS_PER_JOB } else { 1 });
-            if !ranges.is_empty() {
-                level.start_job();
-                let job = run_job(server.clone(), archive.clone(), ranges, self.is_paused.clone());
-                self.jobs.spawn_local(async move { (index, job.await) });
+            for ranges in level.start_jobs(ranges, slot_count, incomplete_run_delay, now) {
+                // Lower levels are soon merged, so their size does not matter.
+                let job = Job {
+                    level: index,
+                    ranges,
+                    rotation,
+                    is_compressed: !plan.has_level(index + 1),
+                };
+                let (server, archive, is_paused) =
+                    (server.clone(), archive.clone(), self.is_paused.clone());
+                self.jobs.spawn_local(async move {
+                    let results = job.build_runs(&server, archive, is_paused).await;
+                    (job, results)
+                });
             }
         }
         self.completion = is_complete.then_some((now, end));
-        self.delete_superseded_runs(&archive, &plan, own_index as u32).await?;
+        self.delete_superseded_runs(&archive, &plan, rotation);
         self.archive = Some(archive);
         Ok(())
     }
 
-    async fn delete_superseded_runs(
-        &mut self,
-        archive: &Archive,
-        plan: &IndexPlan,
-        rank: u32,
-    ) -> Result<(), ArchiveError> {
+    fn delete_superseded_runs(&mut self, archive: &Archive, plan: &IndexPlan, rotation: Rotation) {
         let (old_times, now) = (std::mem::take(&mut self.superseded_times), Instant::now());
         let list_time = |run: &RunName| (*run, old_times.get(run).copied().unwrap_or(now));
         self.superseded_times = plan.superseded_runs.iter().map(list_time).collect();
-        let due_runs = (self.superseded_times.iter())
-            .filter(|(_, time)| now - **time >= DELETION_DELAY * (rank + 1));
-        archive.delete_runs(&Vec::from_iter(due_runs.map(|(run, _)| *run))).await
+        if self.deletion.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let due_runs = (self.superseded_times.iter()).filter(|(run, time)| {
+            now - **time >= DELETION_DELAY && rotation.owns_item(run.get_id())
+        });
+        let (archive, runs) = (archive.clone(), Vec::from_iter(due_runs.map(|(run, _)| *run)));
+        self.deletion = Some(spawn_local(async move {
+            if let Err(error) = archive.delete_runs(&runs).await {
+                tracing::debug!(%error, "cannot delete superseded runs of the archive's index");
+            }
+        }));
     }
-}
-
-/// Builds the runs of `ranges`, up to the first failure. Without enough memory, it builds none.
-async fn run_job(
-    server: Arc<Server>,
-    archive: Archive,
-    ranges: Vec<SegmentRange>,
-    is_paused: watch::Receiver<bool>,
-) -> JobResult {
-    let store_bytes = server.memory.store_bytes * server.workers.len() as u64;
-    let run_count =
-        (store_bytes / STORE_BYTES_PER_RUN).clamp(1, MAX_RUNS_IN_FLIGHT).min(ranges.len() as u64);
-    let log_bytes = ranges.iter().map(|range| range.end.bytes_since(range.start)).sum::<u64>();
-    let cache_bytes = run_count * get_level_bytes(0);
-    let memory_bytes = MEMORY_PER_LOG_BYTE * log_bytes.min(cache_bytes);
-    if !make_room(&server.own_config, memory_bytes).await.unwrap_or(false) {
-        tracing::warn!(memory_bytes, "memory_limit leaves no room to index the archive");
-        return Vec::new();
-    }
-    let reader_options = ReaderOptions {
-        format: server.format.clone(),
-        cache_bytes,
-        runs_in_flight: 4,
-        segments_in_flight: 3,
-    };
-    let writer = IndexWriter::new(archive, reader_options, IndexOptions::default());
-    let builds = stream::iter(ranges)
-        .map(async |range| (range, writer.build_run(range, is_paused.clone()).await));
-    let (mut builds, mut results) = (builds.buffered(run_count as usize), JobResult::new());
-    while results.last().is_none_or(|(_, result)| result.is_ok())
-        && let Some(result) = builds.next().await
-    {
-        results.push(result);
-    }
-    results
 }

@@ -72,6 +72,25 @@ async fn old_positions_are_read_from_the_index_by_either_copy() {
 }
 
 #[tokio::test]
+async fn index_grows_while_either_builder_is_paused() {
+    let cluster = TestCluster::start_with(ClusterLayout::default(), shorten_intervals).await;
+    let (client, mut history) = (cluster.connect(), PageHistory::new());
+    let (writer, archive) = tokio::join!(client.open_writer(), Archive::open(cluster.get_config()));
+    let (writer, archive) = (writer.unwrap(), archive.unwrap());
+    for server in PAGE_SERVERS {
+        cluster.pause(server);
+        history.append_records(&writer, 20_000).await;
+        wait_until("the other server has indexed the log", async || {
+            let runs = archive.list_runs().await.unwrap();
+            runs.iter().any(|run| run.range.end == history.end).then_some(())
+        })
+        .await;
+        cluster.resume(server);
+        cluster.start_and_wait().await;
+    }
+}
+
+#[tokio::test]
 async fn position_outside_the_retention_is_too_old_and_names_a_readable_one() {
     let cluster = TestCluster::start_with(ClusterLayout::default(), |config| {
         shorten_intervals(config);
