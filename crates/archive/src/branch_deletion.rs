@@ -1,10 +1,10 @@
 //! Deletes the archive of a branch, in steps that any later command can continue.
 //!
 //! 1. The branch is unlinked, which is undone if it turns out to have a branch of its own.
-//! 2. The tombstone is written, and `identity` is deleted unless the branch is detached by then.
-//!    That commits the deletion, and fences the branch's nodes. While `identity` exists, no other
-//!    object has been deleted.
-//! 3. The other objects, the pin and the tombstone are deleted.
+//! 2. The deletion is recorded as the branch's [outcome](crate::branch_outcome), unless a detachment is.
+//! 3. The tombstone is written, and `identity` is deleted, which fences the branch's nodes. While
+//!    `identity` exists, no other object has been deleted.
+//! 4. The other objects, the pin and the tombstone are deleted.
 //!
 //! A tombstone without an identity proves that the prefix holds only garbage. So it stays while nodes
 //! may still upload, and the creator of the next archive there repeats the last step.
@@ -19,6 +19,7 @@ use uuid::Uuid;
 
 use crate::archive::Identity;
 use crate::backend::MAX_SMALL_REQUESTS_IN_FLIGHT;
+use crate::branch_outcome::BranchOutcome;
 use crate::envelope::{HEADER_BYTES, parse_envelope_id};
 use crate::paths::{
     DATA_DIRECTORIES, IDENTITY_PATH, MARKERS, SOURCE_LINKED_PATH, SOURCE_PINNED_PATH,
@@ -44,6 +45,7 @@ impl DeletedBranch {
     async fn delete_objects(&self) -> Result<(), ArchiveError> {
         let mut paths = self.archive.list_data_objects().await?;
         paths.extend(MARKERS.map(Path::from));
+        paths.push(self.archive.build_outcome_path());
         // Another command may have finished the deletion, and created the next archive.
         if self.is_current().await? { self.archive.delete_all(paths).await } else { Ok(()) }
     }
@@ -183,54 +185,27 @@ impl Archive {
             return Ok(branch);
         }
         self.check_is_branch()?;
-        self.check_attached().await?;
         self.unlink_source().await?;
+        match self.claim_outcome(BranchOutcome::Deleted).await {
+            // The detachment may be interrupted before `import-complete` replaces the link.
+            Err(error @ ArchiveError::InUse(_)) => return self.link_source().await.and(Err(error)),
+            result => result?,
+        }
+        // The branch may have been linked again. A new branch of it reads the outcome after its pin.
+        self.check_unneeded().await?;
         // Damage of the branch's objects must not prevent their deletion.
         let has_started = self.has_started().await.unwrap_or(true);
         let tombstone =
             Tombstone { cluster_id: self.cluster_id, identity: self.identity.clone(), has_started };
         self.write_json(&TOMBSTONE_PATH.into(), &tombstone, PutMode::Overwrite).await?;
-        // A detachment writes `import-complete` before it reads the tombstone.
-        self.check_attached().await?;
+        // Another command may have finished the deletion, and created the next archive.
+        self.check_identity().await?;
         self.backend.delete(&IDENTITY_PATH.into()).await?;
         Ok(DeletedBranch { archive: self, has_started })
     }
 
-    /// Fails if this branch is detached, and then withdraws the tombstone of its deletion.
-    async fn check_attached(&self) -> Result<(), ArchiveError> {
-        if !self.is_import_complete().await? {
-            return Ok(());
-        }
-        if self.has_own_tombstone().await? {
-            self.backend.delete(&TOMBSTONE_PATH.into()).await?;
-        }
-        self.check_unneeded().await
-    }
-
-    async fn has_own_tombstone(&self) -> Result<bool, ArchiveError> {
-        match self.find_json::<Tombstone>(&TOMBSTONE_PATH.into()).await {
-            Ok(tombstone) => Ok(tombstone
-                .is_some_and(|found| found.identity.archive_id == self.identity.archive_id)),
-            Err(error) if error.is_outage() => Err(error),
-            Err(_) => Ok(false),
-        }
-    }
-
-    /// Fails if a deletion may have missed the `import-complete` of this branch.
-    pub(crate) async fn check_no_deletion(&self) -> Result<(), ArchiveError> {
-        if self.has_own_tombstone().await? {
-            return Err(ArchiveError::InUse(format!(
-                "a `branch delete` of cluster {} has begun; if it was interrupted, repeat it, which \
-                 refuses the detached cluster, and then run `branch detach` again",
-                self.cluster_id
-            )));
-        }
-        // The tombstone ends after the identity.
-        self.check_identity().await
-    }
-
     /// Returns the paths of what this archive's nodes and engines have written. Some may not exist.
-    /// A user's files and nested archives can share its directories.
+    /// A user's files and nested archives can share its directories. The outcome is omitted.
     pub(crate) async fn list_data_objects(&self) -> Result<Vec<Path>, ArchiveError> {
         let directories = DATA_DIRECTORIES.map(Path::from);
         let listings = directories.iter().map(|path| self.backend.list_descendants(path));
@@ -250,6 +225,7 @@ impl Archive {
         };
         let mut paths =
             Vec::from_iter(objects.into_iter().filter(is_garbage).map(|(path, _)| path));
+        paths.retain(|path| *path != self.build_outcome_path());
         paths.extend(TOP_LEVEL_OBJECTS.map(Path::from));
         paths.extend(self.backend.list_staged_objects().await?);
         Ok(paths)
@@ -284,12 +260,12 @@ impl Archive {
 
     async fn check_unneeded(&self) -> Result<(), ArchiveError> {
         let (id, url) = (self.cluster_id, &self.config.url);
-        let reason = if self.is_import_complete().await? {
-            format!(
-                "cluster {id} is detached, so it is no longer a branch; if its parent still lists \
-                 it, run `branch detach` again"
-            )
-        } else if let Some((_, branch_id)) = self.list_branch_pins().await?.first() {
+        if self.is_import_complete().await?
+            || self.find_outcome().await? == Some(BranchOutcome::Detached)
+        {
+            return Err(self.describe_outcome(BranchOutcome::Detached));
+        }
+        let reason = if let Some((_, branch_id)) = self.list_branch_pins().await?.first() {
             format!("branch {branch_id} depends on cluster {id}; detach or delete it first")
         } else if !self.is_branch() && self.has_started().await? {
             format!(

@@ -158,8 +158,11 @@ impl Archive {
 
     /// Fails unless this archive can keep a position for another one.
     pub(crate) async fn check_grants_pins(&self) -> Result<(), ArchiveError> {
-        let (lineage, unpinned_source) =
-            tokio::try_join!(self.read_lineage(), self.find_unpinned_source())?;
+        let (lineage, unpinned_source, ()) = tokio::try_join!(
+            self.read_lineage(),
+            self.find_unpinned_source(),
+            self.check_no_deletion()
+        )?;
         // Release 0.1.0 records no owner, and no release before 0.3.0 a creation time.
         let is_unused = lineage.get_epoch() == ANY_EPOCH && self.identity.creation_time.is_some();
         if !lineage.names_origins && !is_unused {
@@ -266,7 +269,7 @@ impl Archive {
         };
         tokio::try_join!(source.check_grants_pins(), source.check_pin_is_timely(position))?;
         source.write_pin(self).await?;
-        // A deletion of the source unlinks it before it lists its pins.
+        // A deletion of the source unlinks it, and records its outcome, before it lists its pins.
         let check_source = async {
             let source = self.open_writable_source().await?.expect("the source has been opened");
             source.check_grants_pins().await

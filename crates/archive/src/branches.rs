@@ -43,7 +43,7 @@ impl Archive {
         if let Some(earlier) = Self::find_unused_branch(target).await? {
             let same_keys = (earlier.identity.start_position, earlier.identity.shard_count)
                 == (target.start_position, target.shard_count);
-            if same_keys && earlier.has_source(self) {
+            if same_keys && earlier.has_source(self) && earlier.find_outcome().await?.is_none() {
                 // Release 0.3.0 leaves this state after a deletion that is interrupted.
                 let paths = earlier.list_data_objects().await?;
                 if !earlier.has_been_linked().await? {
@@ -70,6 +70,7 @@ impl Archive {
         options: ReconstructOptions,
     ) -> Result<TransferSummary, ArchiveError> {
         self.check_is_branch()?;
+        self.check_no_deletion().await?;
         self.delete_damaged_copies().await?;
         let summary = self.copy_shards(&self.list_shards(), options, usize::MAX).await?;
         if self.is_import_complete().await? {
@@ -79,7 +80,6 @@ impl Archive {
             self.delete_damaged_copies().await?;
             self.complete_copy().await?;
         }
-        self.check_no_deletion().await?;
         match self.unpin_source().await {
             Err(
                 error @ (ArchiveError::MissingSource { .. } | ArchiveError::ReplacedSource { .. }),

@@ -7,6 +7,7 @@
 //! | `import-complete` | Exists once every shard of that import has a snapshot. |
 //! | `source-linked` | Exists while a restore or a branch serves from the source that `identity` names. |
 //! | `source-pinned` | Exists while that source has a pin for this archive. |
+//! | `outcomes/ID` | Decides between the deletion and the detachment of a branch. |
 //! | `deleted` | Without `identity`, it says that every other object is of a deleted branch. |
 //! | `branches/POSITION-ID`, `branch-copies/POSITION-ID` | The pin of a branch, or of an incomplete restore. |
 //! | `log/DIRECTORY/END-START-ORIGIN-TIME` | The batches from `START` to `END`. |
@@ -30,6 +31,7 @@
 mod archive;
 mod backend;
 mod branch_deletion;
+mod branch_outcome;
 mod branch_pins;
 mod branches;
 mod catalog;

@@ -7,6 +7,7 @@ pub(crate) const TOMBSTONE_PATH: &str = "deleted";
 
 pub(crate) const LOG_DIRECTORY: &str = "log";
 pub(crate) const MANIFEST_DIRECTORY: &str = "manifests";
+pub(crate) const OUTCOME_DIRECTORY: &str = "outcomes";
 pub(crate) const OWNER_DIRECTORY: &str = "owners";
 pub(crate) const RETENTION_START_DIRECTORY: &str = "retention-start";
 
@@ -26,9 +27,10 @@ pub(crate) const MARKERS: [&str; 3] =
     [IMPORT_COMPLETE_PATH, SOURCE_LINKED_PATH, SOURCE_PINNED_PATH];
 
 /// Everything else that an archive holds.
-pub(crate) const DATA_DIRECTORIES: [&str; 14] = [
+pub(crate) const DATA_DIRECTORIES: [&str; 15] = [
     LOG_DIRECTORY,
     MANIFEST_DIRECTORY,
+    OUTCOME_DIRECTORY,
     OWNER_DIRECTORY,
     RETENTION_START_DIRECTORY,
     BRANCH_PIN_DIRECTORIES[0],

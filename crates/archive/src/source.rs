@@ -17,7 +17,7 @@ use surgepage_protocol::shard::{ShardId, ShardSet};
 use uuid::Uuid;
 
 use crate::import::claim_import;
-use crate::paths::{SOURCE_LINKED_PATH, TOMBSTONE_PATH};
+use crate::paths::SOURCE_LINKED_PATH;
 use crate::{Archive, ArchiveError};
 
 /// What it takes to open the archive of another cluster.
@@ -231,10 +231,7 @@ impl Archive {
     pub async fn link_source(&self) -> Result<(), ArchiveError> {
         // A restore that release 0.2.0 has begun names no source, and can only be completed.
         if self.source.is_some() && self.can_serve_from_source() {
-            if self.is_branch() {
-                // It is from a deletion that was interrupted before its commit.
-                self.backend.delete(&TOMBSTONE_PATH.into()).await?;
-            }
+            self.check_no_deletion().await?;
             self.write_marker(SOURCE_LINKED_PATH).await?;
         }
         self.check_identity().await

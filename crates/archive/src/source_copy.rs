@@ -3,6 +3,7 @@
 
 use surgepage_protocol::shard::ShardSet;
 
+use crate::branch_outcome::BranchOutcome;
 use crate::import::{ShardSource, write_initial_snapshots};
 use crate::paths::MANIFEST_DIRECTORY;
 use crate::snapshot::build_pack_directory;
@@ -59,8 +60,11 @@ impl Archive {
         if !self.list_uncopied_shards(&self.list_shards()).await?.0.is_empty() {
             return Ok(false);
         }
-        // After the mark, no page server would repeat the release.
-        if !self.is_branch() {
+        if self.is_branch() {
+            self.claim_outcome(BranchOutcome::Detached).await?;
+            self.check_identity().await?;
+        } else {
+            // After the mark, no page server would repeat the release.
             self.backend.sync_directory(&MANIFEST_DIRECTORY.into()).await?;
             self.try_unpin_source().await;
         }

@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use surgepage_archive::{Archive, SegmentRange, link_restore};
 use surgepage_format::Position;
-use surgepage_protocol::lineage::Lineage;
 
 use crate::branches::{create_parent, link_target};
 use crate::fixture::assert_error;
@@ -77,25 +76,6 @@ async fn upload_delay_of_a_deleted_branch_does_not_apply_to_the_next_one() -> Re
     branch.archive.record_upload_delay(delay).await?;
     assert_error(branch.archive.find_position_at(time).await, "uploads were delayed");
     Ok(())
-}
-
-#[tokio::test]
-async fn detachment_fails_while_a_deletion_may_commit() -> Result<()> {
-    let parent = create_parent().await?;
-    let branch = parent.create_branch(650, 8, 1).await?;
-    branch.archive.claim_ownership(&Lineage::default()).await?;
-    let identity_path = branch.directory.path().join("archive/identity");
-    let identity = fs::read(&identity_path)?;
-    let pins = parent.archive.list_branches().await?;
-    parent.archive.delete_listed_branch(&pins[0], false).await?;
-    // Like a deletion that is about to commit, this leaves an identity, a tombstone and no link.
-    fs::write(identity_path, identity)?;
-    for _ in 0..2 {
-        assert_error(branch.archive.detach_branch(branch.build_options()).await, "has begun");
-    }
-    assert_error(Archive::delete_branch(&branch.config).await, "is detached");
-    branch.archive.detach_branch(branch.build_options()).await?;
-    branch.assert_pages_match(650).await
 }
 
 #[tokio::test]

@@ -275,6 +275,61 @@ async fn concurrent_deletion_never_removes_a_detached_cluster() -> Result<()> {
     unreachable!("the detachment has a finite number of writes")
 }
 
+/// Pauses a detachment after each of its writes, and a deletion inside each. The detachment resumes,
+/// and `commands` run before the deletion does. What any of them has confirmed must outlast the deletion.
+async fn check_paused_deletion(commands: &[Command]) -> Result<()> {
+    let (world, mut initial_model) = (World::create().await?, Model::default());
+    for command in [CreateBranch, StartNodes] {
+        world.run_command(command, &mut initial_model).await?;
+    }
+    let initial_objects = world.store.lock_state().objects.clone();
+    for detach_write_count in 1.. {
+        for delete_write_count in 0.. {
+            world.reset_objects(&initial_objects);
+            let [mut model, mut detach_model, mut delete_model] =
+                std::array::from_fn(|_| initial_model.clone());
+            let mut detach = Box::pin(maybe_done(world.run_command(Detach, &mut detach_model)));
+            let mut delete = Box::pin(maybe_done(world.run_command(Delete, &mut delete_model)));
+            if world.store.advance_command(detach_write_count, &mut detach).await {
+                return Ok(());
+            }
+            let has_finished = world.store.advance_command(delete_write_count, &mut delete).await;
+            let held_write = world.store.hold_next_write(&mut delete).await;
+            detach.as_mut().await;
+            let mut is_detached = detach.as_mut().take_output().unwrap().is_ok();
+            let first_child_id = initial_model.needed_child;
+            for &command in commands {
+                if world.find_child_id().await? == first_child_id {
+                    let result = Box::pin(world.run_command(command, &mut model)).await;
+                    is_detached |= command == Detach && result.is_ok();
+                }
+            }
+            drop(held_write);
+            delete.as_mut().await;
+            let context = format!("paused after {detach_write_count}, {delete_write_count} writes");
+            if is_detached || model.has_grandchild {
+                world.run_command(ExpireParent, &mut model).await?;
+                let child_id = world.check_cluster(&world.child, &model).await?;
+                ensure!(child_id == first_child_id, "{context}, the child is lost");
+            }
+            if has_finished {
+                break;
+            }
+        }
+    }
+    unreachable!("the detachment has a finite number of writes")
+}
+
+#[tokio::test]
+async fn paused_deletion_never_removes_a_cluster_that_is_detached_meanwhile() -> Result<()> {
+    check_paused_deletion(&[Delete, Detach]).await
+}
+
+#[tokio::test]
+async fn paused_deletion_never_removes_a_branch_that_is_linked_and_used_meanwhile() -> Result<()> {
+    check_paused_deletion(&[CreateBranch, CreateGrandchild, Detach]).await
+}
+
 #[tokio::test]
 async fn interrupted_creation() -> Result<()> {
     check_interruptions(&[], CreateBranch).await

@@ -12,7 +12,7 @@ use surgepage_config::ArchiveConfig;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 pub type Objects = BTreeMap<String, Bytes>;
 
@@ -41,6 +41,8 @@ pub struct StoreState {
     client_id: usize,
     remaining_write_count: Option<usize>,
     held_write: Option<WriteRequest>,
+    /// The next write waits for this receiver's sender to be dropped.
+    write_release: Option<oneshot::Receiver<()>>,
 }
 
 pub struct MockStore {
@@ -119,6 +121,21 @@ impl MockStore {
         .await
     }
 
+    /// Polls `command` until it has sent its next write, which the store applies once the result is
+    /// dropped.
+    pub async fn hold_next_write(
+        &self,
+        command: &mut (impl Future + Unpin),
+    ) -> oneshot::Sender<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.lock_state().write_release = Some(receiver);
+        tokio::select! {
+            _ = command => self.lock_state().write_release = None,
+            () = self.interruption.notified() => {}
+        }
+        sender
+    }
+
     fn get_credentials_path(&self) -> PathBuf {
         self.directory.path().join("credentials.toml")
     }
@@ -171,6 +188,12 @@ async fn serve_connection(
     let mut stream = BufReader::new(stream);
     loop {
         let request = read_request(&mut stream).await?;
+        let is_write = matches!(request.method.as_str(), "PUT" | "POST");
+        let release = state.lock().unwrap().write_release.take_if(|_| is_write);
+        if let Some(release) = release {
+            interruption.notify_one();
+            let _ = release.await;
+        }
         let (delay, fault) = state.lock().unwrap().draw_upload_fault(&request).unwrap_or_default();
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
