@@ -166,6 +166,13 @@ impl TrialResult {
         [read_warning, steal_warning, saturation_warning].into_iter().flatten().collect()
     }
 
+    /// Fails if the reads missed their goal, so that no plan from this trial is known to hold.
+    pub fn check_reads(&self) -> Result<(), BenchError> {
+        self.describe_read_miss().map_or(Ok(()), |miss| {
+            Err(BenchError::Cluster(format!("the plan is unverified, since in the trial {miss}")))
+        })
+    }
+
     /// Returns how the reads missed their goal. The measured capacity then does not hold.
     fn describe_read_miss(&self) -> Option<String> {
         match self.read_p99_ms {
@@ -214,6 +221,16 @@ mod tests {
             let warnings = result.list_warnings();
             assert!(matches!(&warnings[..], [text] if text.contains(expected)), "{warnings:?}");
         }
+    }
+
+    #[test]
+    fn trial_fails_on_slow_or_failed_reads() {
+        let clean = TrialResult { read_p99_ms: Some(3.9), ..Default::default() };
+        assert!(clean.check_reads().is_ok());
+        assert!(TrialResult { read_p99_ms: Some(4.0), ..clean }.check_reads().is_err());
+        assert!(
+            TrialResult { read_p99_ms: None, read_failures: 2, ..clean }.check_reads().is_err()
+        );
     }
 
     #[test]

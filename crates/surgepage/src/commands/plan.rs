@@ -146,7 +146,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     warnings.extend(plan.check_log_network());
     let output =
         Output { plan, bounds, recommended, init_options, warnings, max_bench_scale, trial, model };
-    arguments.output.print(&output, format_output)
+    arguments.output.print(&output, format_output)?;
+    Ok(trial.check_reads()?)
 }
 
 fn format_output(output: &Output) -> String {
