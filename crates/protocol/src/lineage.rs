@@ -139,6 +139,13 @@ impl Lineage {
         })
     }
 
+    /// Returns whether `other` is an earlier state of this committed lineage, as on a replica that lags.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.has_same_epochs(other)
+            && self.get_history_key() == other.get_history_key()
+            && self.get_newest_origin() > other.get_newest_origin()
+    }
+
     /// Returns the log's end at the current epoch's first election without proven disks.
     pub fn find_first_history_change(&self) -> Option<Position> {
         let first = self.get_epoch_start()?;

@@ -43,3 +43,18 @@ epoch's first election without proven disks, because later appends may have reus
 
 `moves::rollback` writes a history with reboots and recoveries, copies all disks at a random moment, also between the command's steps, and rolls a majority back to it.
 Its operator follows the refusals and the problems' advice, while the command and the replicas are interrupted between steps.
+
+## A tail without evidence
+
+Take a leader that has written a batch and is then cut off. In one run a follower has the batch, and the next leader acknowledges it. In the other none has, and the next leader refuses
+it as a conflict. If the other log disks and the page servers are then lost, the survivor is the same in both. Keeping the tail saves a refused batch, and dropping it loses a record that
+a surviving disk holds. The refusal itself is not early: it is an entry, and is answered after its commit. Only a change of what the first run stores could tell the two apart.
+
+| Option | Verdict |
+|---|---|
+| Acknowledge a conditional batch only after a second entry, which states its commit, and drop those without one | Exact, but every transaction would wait for two commits in a row. |
+| Refuse a resent batch only once every replica has the new term | The replica in question is usually the one that is down, so transactions would stall after each crash of a leader. |
+| Refuse it only once a page server has stored the new term | It covers page servers that were down, but not lost ones, and makes conflicts wait for a page server. |
+| Keep the evidence that page servers have | Done: [two ways to lose it](../../bugs/log/bug-forced-recovery-misses-evidence-of-replaced-tail.md) are closed. |
+
+`forced_recovery_without_page_servers_saves_no_batch_that_a_later_leader_has_replaced` shows the rest, and is expected to fail.

@@ -236,6 +236,12 @@ impl LogFollower {
                 let error = ServiceError::unavailable("the received position has another origin");
                 message = SubscriptionMessage::Reply(Err(error));
             }
+            // A forced recovery from that replica needs the later terms, which have replaced its tail.
+            if let SubscriptionMessage::Reply(Ok(lineage)) = &mut message
+                && state.log.lineage.supersedes(lineage)
+            {
+                lineage.clone_from(&state.log.lineage);
+            }
             let is_finished = match &mut message {
                 SubscriptionMessage::Reply(Ok(lineage))
                     if role == SourceRole::Primary && *lineage != state.log.lineage =>

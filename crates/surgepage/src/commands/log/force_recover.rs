@@ -56,23 +56,37 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut plan = read_checked_plan(&client).await?;
     let table = plan_recovered_table(&client, arguments.are_old_replicas_stopped).await?;
     let archive = check_archive(&client, plan.get_survivor()).await?;
-    let workers = read_worker_logs(&client).await;
-    if let Some(start) = plan.find_replaced_start(&workers) {
-        let (id, intact_end) = (plan.get_survivor().status.id, plan.find_intact_end(&workers));
-        ensure!(
-            arguments.accept_loss_after.is_some_and(|end| (intact_end..=start).contains(&end)),
-            "the records that were saved after position {start} differ from the end of the surviving \
-             log, on log replica {id}. They are lost, unless you put back a lost log disk; to \
-             continue, add --accept-loss-after {intact_end}"
-        );
-        run_steps(&client, plan.list_discard_steps(&workers)).await?;
-        plan = read_checked_plan(&client).await?;
-    }
-    let (survivor, intact_end) = (plan.get_survivor(), plan.find_intact_end(&workers));
     let are_servers_stopped = arguments.are_old_page_servers_stopped;
-    let newest_map =
-        check_page_servers(&client, survivor, intact_end, archive.as_ref(), are_servers_stopped)
-            .await?;
+    let (intact_end, newest_map) = loop {
+        let workers = read_worker_logs(&client).await;
+        if let Some(start) = plan.find_replaced_start(&workers) {
+            let (id, intact_end) = (plan.get_survivor().status.id, plan.find_intact_end(&workers));
+            ensure!(
+                arguments.accept_loss_after.is_some_and(|end| (intact_end..=start).contains(&end)),
+                "the records that were saved after position {start} differ from the end of the \
+                 surviving log, on log replica {id}. They are lost, unless you put back a lost log \
+                 disk; to continue, add --accept-loss-after {intact_end}"
+            );
+            run_steps(&client, plan.list_discard_steps(&workers)).await?;
+            plan = read_checked_plan(&client).await?;
+        }
+        let (survivor, intact_end) = (plan.get_survivor(), plan.find_intact_end(&workers));
+        let result = check_page_servers(
+            &client,
+            survivor,
+            intact_end,
+            archive.as_ref(),
+            are_servers_stopped,
+        )
+        .await;
+        // A page server that has answered only that check may have the only evidence.
+        if survivor.status.saved == survivor.status.log_end
+            || plan.find_replaced_start(&read_worker_logs(&client).await).is_none()
+        {
+            break (intact_end, result?);
+        }
+    };
+    let survivor = plan.get_survivor();
     let (id, log_end) = (survivor.status.id, survivor.status.log_end);
     ensure!(
         archive.is_some() || client.get_config().archive.is_none(),

@@ -15,7 +15,7 @@ use surgepage_transport::{Connector, Endpoint};
 
 use super::commands::{append_uncommitted_batch, force_recovery};
 use super::disks::damage_batch;
-use super::membership::append_text;
+use super::membership::{append_text, start_replicas};
 use super::{LogCluster, append_megabytes};
 use crate::archive::wait_until_archived;
 use crate::damage::backup::copy_path;
@@ -280,6 +280,31 @@ async fn survivor_drops_the_tail_that_a_page_server_shows_to_be_replaced() {
     force_recovery(&cluster, end).await.expect_error(1, "add --accept-loss-after 0");
     force_recovery(&cluster, Position(0)).await.expect_error(1, "on an empty data directory");
     cluster.wipe(server).unwrap();
+    force_recovery(&cluster, Position(0)).await.expect_success();
+    assert_eq!(cluster.connect().get_saved_position().await.unwrap(), Position(0));
+}
+
+#[tokio::test]
+async fn evidence_of_a_replaced_tail_outlasts_a_subscription_to_the_survivor() {
+    let cluster = LogCluster::start_with(3, |config| config.is_imported = Some(false)).await;
+    let page_id = PageId::new(1, 0);
+    let survivor = append_uncommitted_batch(&cluster, &encode_write(page_id, 0, b"tail")).await;
+    let others = cluster.list_replicas().into_iter().filter(|id| *id != survivor);
+    others.for_each(|id| cluster.start_replica(id));
+    let server = NodeId::PageServer(ServerId(0));
+    cluster.cluster.start(server).unwrap();
+    // The next term writes no record, as if it only refused the batch.
+    assert_eq!(cluster.connect().get_page(page_id, Position(0)).await.unwrap(), None);
+    cluster.stop(server).await.unwrap();
+    wipe_other_replicas(&cluster, survivor);
+    start_replicas(&cluster, &[survivor]).await;
+    // This refusal follows the subscription's reply, which has the survivor's lineage.
+    let refusal = format!("log replica {survivor} is behind or has no leader");
+    let count_refusals = || cluster.read_log(server).matches(&refusal).count();
+    let earlier_count = count_refusals();
+    cluster.cluster.start(server).unwrap();
+    let has_subscribed = async || (count_refusals() > earlier_count).then_some(());
+    wait_until("the page server subscribes to the survivor", has_subscribed).await;
     force_recovery(&cluster, Position(0)).await.expect_success();
     assert_eq!(cluster.connect().get_saved_position().await.unwrap(), Position(0));
 }
