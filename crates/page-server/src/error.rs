@@ -23,6 +23,9 @@ pub enum ServerError {
     /// A worker's store cannot be opened.
     #[error("cannot open {path}: {error}")]
     Open { path: PathBuf, error: OpenError },
+    /// A store that was set aside as corrupt is readable, and only a new process can open it.
+    #[error("the store in {path} passes its checks again; restart the server, which takes it back")]
+    IntactStore { path: PathBuf },
     /// A write or a sync failed, so the state of the file is unknown.
     #[error(
         "cannot {operation} {path}: {error}. Check the disk, then restart the server: \

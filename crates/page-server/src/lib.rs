@@ -9,6 +9,7 @@ mod archive_reads;
 mod background_thread;
 mod client_connection;
 mod cluster;
+mod corrupt_store;
 mod error;
 mod inspect;
 mod layout;

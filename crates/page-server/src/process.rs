@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use crate::archive_reads::ArchiveReads;
 use crate::cluster::ClusterView;
+use crate::corrupt_store::wait_for_intact_store;
 use crate::layout::{ServerMetadata, open_data_directory};
 use crate::memory::{LARGE_BLOCK_BYTES, MemoryBudget};
 use crate::pinning::assign_cpus;
@@ -126,12 +127,13 @@ async fn serve_until_signal(
         Ok(())
     };
 
-    tokio::select! {
+    let result = tokio::select! {
         error = cluster::watch_log_replicas(server.clone(), client) => return Err(error),
         Err(error) = verify_stores => return Err(error),
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+        path = wait_for_intact_store(&server) => Err(ServerError::IntactStore { path }),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    };
     tracing::info!("page server is stopping");
     if timeout(SHUTDOWN_TIMEOUT, join_all(server.workers.iter().map(WorkerHandle::shut_down)))
         .await
@@ -139,7 +141,7 @@ async fn serve_until_signal(
     {
         tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the final commit did not finish");
     }
-    Ok(())
+    result
 }
 
 async fn accept_connections(server: Arc<Server>, mut listener: Listener) {

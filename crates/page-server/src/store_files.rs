@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
 use surgepage_disk::{BLOCK_BYTES, DiskFile, Operation, Prefaulter, ReadAhead, sync_directory};
 use surgepage_format::RecordFormat;
 use surgepage_store::{BlockingIo, IoKind, OpenError, Store, StoreConfig, StoreFile};
+
+use crate::corrupt_store::{find_intact_store, has_ready_shard, restore_store, set_store_aside};
 
 /// The open files of one store.
 pub(crate) struct StoreFiles(Vec<DiskFile>);
@@ -111,18 +113,9 @@ pub(crate) fn read_store(
     Store::open(config, format, &mut StoreDirectory::open(path, true)?)
 }
 
-/// Returns the directory to which the store at `path` is moved if it is corrupt.
-pub(crate) fn get_corrupt_store_path(path: &Path) -> PathBuf {
-    path.with_extension("corrupt")
-}
-
-/// Deletes the directory `corrupt_path`, unless the operator has done so.
-pub(crate) fn delete_corrupt_store(corrupt_path: &Path) -> io::Result<()> {
-    if fs::exists(corrupt_path)? { fs::remove_dir_all(corrupt_path) } else { Ok(()) }
-}
-
 /// Opens or creates the store at `path` for writing. A corrupt one is renamed and replaced by an
-/// empty one, which the shard loader then fills. The third value is the reason for that.
+/// empty one, which the shard loader then fills. The third value is the reason for that. A renamed
+/// store that has become readable replaces a successor without shards.
 pub(crate) fn open_store(
     path: &Path,
     config: StoreConfig,
@@ -143,21 +136,21 @@ pub(crate) fn open_store(
         }
         Ok((store, files, rebuild_reason))
     };
-    match open_or_create(None) {
+    let open_or_replace = || match open_or_create(None) {
         Err(OpenError::Corrupt(reason)) => {
-            let mut corrupt_path = get_corrupt_store_path(path);
-            // An earlier corrupt store may hold pages that its successor had not loaded yet.
-            while fs::exists(&corrupt_path)? {
-                corrupt_path.push("next");
-            }
-            tracing::error!(
-                reason,
-                moved_to = %corrupt_path.display(),
-                "the store is corrupt and will be rebuilt; delete its old files afterwards"
-            );
-            fs::rename(path, corrupt_path)?;
+            set_store_aside(path, &reason)?;
             open_or_create(Some(reason))
         }
         result => result,
+    };
+    let opened = open_or_replace()?;
+    if let (store, _, None) = &opened
+        && !has_ready_shard(store)
+        && let Some(intact_path) = find_intact_store(path, config, format)
+    {
+        drop(opened);
+        restore_store(path, &intact_path)?;
+        return open_or_replace();
     }
+    Ok(opened)
 }

@@ -43,6 +43,12 @@ impl AssignedShards {
             && !self.held.contains(&ShardId::for_page(page_id, shard_count))
     }
 
+    /// Returns whether the copy of `shard` on `source` is dropped once `target` has loaded it.
+    pub(crate) fn is_replacing(&self, shard: ShardId, target: WorkerId, source: WorkerId) -> bool {
+        let copies = &self.map.shards[shard.0 as usize];
+        copies.loading.contains(&target) && copies.leaving.contains(&source)
+    }
+
     /// Returns the workers other than `own_id` that should have `shard`.
     pub(crate) fn list_peers(
         &self,

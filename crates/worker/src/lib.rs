@@ -43,3 +43,6 @@ pub use reads::ClientId;
 pub use store_io::DiskFailure;
 pub use transfer::has_complete_log;
 pub use worker::{OpenedStore, Worker, WorkerSettings};
+
+/// The kind of the problem of a worker that cannot load its missing shards.
+pub const REBUILD_FAILING_PROBLEM: &str = "rebuild_failing";

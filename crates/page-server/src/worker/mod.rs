@@ -15,5 +15,5 @@ mod scheduler;
 mod thread;
 
 pub(crate) use self::handle::WorkerHandle;
-pub(crate) use self::thread::spawn_worker;
+pub(crate) use self::thread::{build_store_config, spawn_worker};
 pub(crate) use lineage_file::read_stored_epoch;

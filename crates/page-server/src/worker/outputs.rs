@@ -13,7 +13,7 @@ use tokio::task::{spawn_blocking, spawn_local};
 use super::cell::WorkerCell;
 use super::lineage_file::save_lineage;
 use super::log_sources::LogSources;
-use crate::store_files::delete_corrupt_store;
+use crate::corrupt_store::delete_corrupt_store;
 use crate::transfer::TransferRequest;
 
 /// A progress report is retried only this long, because a fresh one is worth more.

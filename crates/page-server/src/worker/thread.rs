@@ -20,9 +20,10 @@ use super::messages::receive_messages;
 use super::outputs::OutputDispatcher;
 use super::scheduler::run_scheduler;
 use crate::ServerError;
+use crate::corrupt_store::get_corrupt_store_path;
 use crate::layout::get_store_path;
 use crate::server::Server;
-use crate::store_files::{get_corrupt_store_path, open_store};
+use crate::store_files::open_store;
 use crate::transfer::{TransferRequest, mark_store_unverified};
 
 /// Starts the worker of `mailbox`. It runs until the process ends, or sends `failures` its error.
@@ -63,16 +64,20 @@ fn run_worker(
     })
 }
 
-fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>, ServerError> {
+pub(crate) fn build_store_config(server: &Server, id: WorkerId) -> StoreConfig {
     let config = &server.config;
-    let path = get_store_path(server.directory.get_path(), id.index);
-    let store_config = StoreConfig {
+    StoreConfig {
         owner: StoreOwner { cluster_id: config.cluster_id, worker: id },
         // A larger seed would lengthen every address in the journal.
         checksum_seed: fastrand::u32(..),
         compresses_images: config.compress_images,
         ..StoreConfig::new(config.shard_count, config.start_position, server.memory.store_bytes)
-    };
+    }
+}
+
+fn open_worker(server: &Arc<Server>, id: WorkerId) -> Result<Worker<MachineHost>, ServerError> {
+    let (config, store_config) = (&server.config, build_store_config(server, id));
+    let path = get_store_path(server.directory.get_path(), id.index);
     let (start, corrupt_path) = (Instant::now(), get_corrupt_store_path(&path));
     let (mut store, files, rebuild_reason) = open_store(&path, store_config, &server.format)
         .map_err(|error| ServerError::Open { path: path.clone(), error })?;

@@ -205,6 +205,13 @@ impl PageCopier {
         } else if let Some(shard) = self.backfilling_shards.pop() {
             let mut marked_pages = self.marked_pages.clone();
             marked_pages.retain(|id, _| ShardId::for_page(*id, state.config.shard_count) == shard);
+            // Wrong bytes of any duration are no proof that the source's page is lost.
+            if let Some(&page_id) = marked_pages.keys().next()
+                && self.fallback_peers.is_empty()
+                && state.assignment.shards.is_replacing(shard, state.id, self.peer)
+            {
+                return Err(TransferError::LastSourceMismatch(page_id));
+            }
             state.peer_mismatches.check_copy(shard, marked_pages, now)?;
             self.copied_shards.push((shard, self.complete_from));
         } else {

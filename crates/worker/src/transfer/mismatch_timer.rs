@@ -1,6 +1,6 @@
 //! Decides when the copy of a shard may replace its only source's pages with damage markers.
 //!
-//! The source may drop the shard after that copy, although its disk only returned wrong bytes for a
+//! The source may be lost after that copy, although its disk only returned wrong bytes for a
 //! while. So each page must have failed in every attempt for [`MARKER_DELAY`]. An attempt reads the
 //! whole shard, so the delays of its pages run at the same time.
 

@@ -52,6 +52,11 @@ pub(super) enum TransferError {
     DamagedPage(PageId),
     #[error("the only copy of page {0} fails its checksum, and is retried for 30 s")]
     RecentMismatch(PageId),
+    #[error(
+        "the only copy of page {0} fails its checksum, so its shard moves only once that page is \
+         readable, overwritten or truncated"
+    )]
+    LastSourceMismatch(PageId),
     #[error("no other copy answers; the archive is used after rereplication_timeout")]
     NoPeer,
     #[error("no other copy answers, and the log is trimmed or lacks the imported pages")]

@@ -218,7 +218,7 @@ impl<H: Host> Worker<H> {
             problems.push(Problem::new("store_behind_log", Impact::NodeUnavailable, cause));
         }
         if let Some(cause) = self.loader.get_lasting_failure() {
-            problems.push(Problem::new("rebuild_failing", Impact::Degraded, cause));
+            problems.push(Problem::new(crate::REBUILD_FAILING_PROBLEM, Impact::Degraded, cause));
         }
         if self.loader.get_deferral_cause() == Some(DISK_SPACE) {
             let cause = "it has no disk space for its new shards; free space or add page servers";

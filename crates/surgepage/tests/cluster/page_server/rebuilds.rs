@@ -167,6 +167,28 @@ async fn status_names_the_missing_file_of_a_store_that_cannot_be_rebuilt_yet() {
 }
 
 #[tokio::test]
+async fn only_copy_reopens_a_store_whose_bytes_were_wrong_at_its_start() {
+    let mut scenario = Scenario::start(1, LONG_HISTORY).await;
+    scenario.append_records(40_000).await;
+    // Imported pages are in no log, so the page server then cannot use it.
+    scenario.cluster.update_config(|config| config.is_imported = Some(true)).unwrap();
+    let store_path = scenario.get_data_directory().join("worker-0");
+    for is_restarted in [false, true] {
+        scenario.cluster.stop(SERVER).await.unwrap();
+        flip_bytes(&store_path.join("manifest"), 31);
+        scenario.cluster.start(SERVER).unwrap();
+        crate::monitoring::wait_for_problem(&scenario.client, "rebuild_failing").await;
+        if is_restarted {
+            scenario.cluster.kill(SERVER);
+        }
+        flip_bytes(&store_path.with_extension("corrupt").join("manifest"), 31);
+        scenario.cluster.start_and_wait().await;
+        scenario.history.assert_pages_match(&scenario.client, scenario.history.end).await;
+        assert!(!store_path.with_extension("corrupt").exists());
+    }
+}
+
+#[tokio::test]
 async fn shard_is_copied_over_a_link_that_takes_seconds_for_one_request() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let layout = ClusterLayout { log_replica_count: 1, ..Default::default() };

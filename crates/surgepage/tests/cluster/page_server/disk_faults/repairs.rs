@@ -224,10 +224,15 @@ async fn drain_waits_for_a_page_whose_bytes_are_briefly_wrong() {
     scenario.cluster.start(OTHER_SERVER).unwrap();
     run_until_success(&scenario, &["servers", "add", "1"]).await;
     scenario.client.call_leader(&ChangeServers::Drain(ServerId(0))).await.unwrap();
-    wait_until("the copy is refused", async || {
-        scenario.cluster.read_log(OTHER_SERVER).contains("is retried for 30 s").then_some(())
-    })
-    .await;
+    let count_refusals =
+        || scenario.cluster.read_log(OTHER_SERVER).matches("its shard moves only once").count();
+    // The second delay exceeds that after which a copy beside its source gets a damage marker.
+    for delay in [Duration::ZERO, Duration::from_secs(30)] {
+        tokio::time::sleep(delay).await;
+        let expected_count = count_refusals() + 2;
+        let is_refused = async || (count_refusals() >= expected_count).then_some(());
+        wait_until("the copy is refused", is_refused).await;
+    }
 
     let path = scenario.get_data_directory().join("worker-0/images");
     let mut damaged_image = build_image(0);
