@@ -31,6 +31,7 @@ pub(crate) enum Annotation {
     ClusterVersion(ProtocolVersion),
     Applied(Position),
     StartedEmpty,
+    Served,
     Writer(WriterId, Holder),
     Lease(LeaseId, String),
     ClientLimit(String, ClientLimit),
@@ -62,6 +63,9 @@ pub(crate) struct Annotations {
     /// Whether the log began under `no_archive` and without `is_imported`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_started_empty: bool,
+    /// Whether page servers may have had the shard map before the log's first writer.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_served: bool,
     /// The holders of open sessions.
     pub writers: BTreeMap<WriterId, Holder>,
     /// The descriptions of the holders of leases.
@@ -174,6 +178,7 @@ impl Annotations {
             Annotation::ClusterVersion(version) => self.cluster_version = version,
             Annotation::Applied(position) => self.applied = position,
             Annotation::StartedEmpty => self.has_started_empty = true,
+            Annotation::Served => self.has_served = true,
             Annotation::Writer(writer, holder) => _ = self.writers.insert(writer, holder),
             Annotation::Lease(lease, description) => _ = self.leases.insert(lease, description),
             Annotation::ClientLimit(name, limit) if limit == ClientLimit::default() => {

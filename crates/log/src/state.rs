@@ -109,6 +109,11 @@ impl LogState {
         &self.json.shard_map
     }
 
+    /// Returns whether page servers or writers may have used the log.
+    pub(crate) fn has_served(&self) -> bool {
+        self.last_writer.0 > 0 || self.get_annotations().has_served
+    }
+
     /// Returns whether any name has a read cap.
     pub fn has_read_caps(&self) -> bool {
         self.get_annotations()

@@ -77,20 +77,22 @@ impl<'a> OwnedArchive<'a> {
         report_event(handle, ArchiveEvent::End(last_end));
         report_event(handle, ArchiveEvent::Owner(archive.read_owner_epoch().await?));
         // A replica that is catching up may not know the owner's epoch yet.
-        while get_lineage(handle).get_epoch() == ANY_EPOCH
-            || !may_use_log(&handle.inspect_replica(Replica::get_status))
-        {
+        let has_served = loop {
+            if get_lineage(handle).get_epoch() != ANY_EPOCH
+                && may_use_log(&handle.inspect_replica(Replica::get_status))
+                && let Some(has_served) = handle.inspect_replica(Replica::check_has_served)
+            {
+                break has_served;
+            }
             wait_for_log(handle).await;
-        }
+        };
         let epoch = get_lineage(handle).get_epoch();
         let owner_epoch = check_owner(handle, &archive).await?;
         // The page servers would never load pages that were imported after they had begun.
         if owner_epoch == ANY_EPOCH
             && last_end <= handle.get_config().start_position
             && archive.is_import_with_owner_history()
-            && handle.inspect_replica(|replica| {
-                replica.get_gate_record().served_epoch != ANY_EPOCH || !replica.is_log_unused()
-            })
+            && has_served
         {
             return Err(UploadError::LateImport);
         }
@@ -171,6 +173,7 @@ impl<'a> OwnedArchive<'a> {
     pub async fn verify_new_segments(&mut self) -> Result<(), UploadError> {
         let segments = self.archive.list_segments_after(self.archived).await?;
         let Some(end) = segments.last().map(|last| last.range.end) else { return Ok(()) };
+        report_event(self.handle, ArchiveEvent::End(end));
         self.wait_until_saved(end).await?;
         self.verify_segments(&segments).await
     }

@@ -5,6 +5,7 @@
 //! archive's owner decides: a new epoch serves only once it has become the owner. So no verdict
 //! needs to tell a moved directory from a copied one.
 
+mod peer_checks;
 mod problems;
 mod table;
 
@@ -14,17 +15,22 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use surgepage_config::ClusterConfig;
 use surgepage_format::Position;
-use surgepage_protocol::control::discovery::{EPOCH_LEASE, MovedReplica};
+use surgepage_protocol::control::discovery::{ArchiveCheck, EPOCH_LEASE, MovedReplica};
 use surgepage_protocol::lineage::{ANY_EPOCH, Origin};
 use surgepage_protocol::planted_bug::PlantedBug;
 use surgepage_protocol::{Epoch, ReplicaId};
 
+use self::peer_checks::PeerChecks;
 pub use self::problems::OTHER_OWNER_CAUSE;
 pub use self::table::{RecoveryAddresses, ReplicaTable};
 use crate::LocalLog;
 
 /// How long a started replica waits for an archive that neither answers nor fails.
 const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a new history or process waits for the first checks of its peers, whose views it gets
+/// every 500 ms.
+const PEER_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A replica's own address in the table of a directory of release 0.1.0 that may be a cluster's copy.
 pub const UNKNOWN_ADDRESS: &str = "unknown";
@@ -47,6 +53,8 @@ pub enum HoldReason {
     UnknownOwner,
     /// Only the archive can show that this log is the cluster's.
     ArchiveCheck,
+    /// This replica has not compared the log with the archive, which has refused it on the peer.
+    RefusedPeer(ReplicaId),
     /// The archive is failing, and no majority of the replicas serves this epoch.
     NoMajority,
     /// A reader may still rely on the previous epoch or history, and get its pages from a cut-off
@@ -126,10 +134,16 @@ pub(crate) struct Gate {
     /// Whether `record` has changed since it was last given to the driver.
     pub is_record_changed: bool,
     pub verdict: Verdict,
-    archive_end: Position,
+    /// `None` until the archive has answered.
+    archive_end: Option<Position>,
     owner_epoch: Epoch,
     verified_epoch: Option<Epoch>,
+    /// The committed history key at the last [`ArchiveEvent::Verified`].
+    verified_history: Option<Epoch>,
     archive_failure: Option<String>,
+    pub peer_checks: PeerChecks,
+    /// Until then, a history that this replica has not verified waits for pending `peer_checks`.
+    peer_check_deadline: Duration,
     /// The epoch that each peer last stated, which is [`ANY_EPOCH`] if it is fenced.
     pub peer_epochs: BTreeMap<ReplicaId, Epoch>,
     /// The committed history key, and when the readers' leases on its predecessor have ended.
@@ -148,10 +162,13 @@ impl Gate {
             record,
             is_record_changed: false,
             verdict: Verdict::Serve,
-            archive_end: config.start_position,
+            archive_end: None,
             owner_epoch: ANY_EPOCH,
             verified_epoch: None,
+            verified_history: None,
             archive_failure: None,
+            peer_checks: PeerChecks::default(),
+            peer_check_deadline: Duration::ZERO,
             peer_epochs: BTreeMap::new(),
             epoch_lease: (ANY_EPOCH, Duration::ZERO),
             lease_duration: EPOCH_LEASE,
@@ -185,10 +202,12 @@ impl Gate {
 
     pub fn handle_archive_event(&mut self, event: ArchiveEvent) {
         match event {
-            ArchiveEvent::End(end) => self.archive_end = end,
+            ArchiveEvent::End(end) => self.archive_end = Some(end),
             ArchiveEvent::Owner(epoch) => self.owner_epoch = epoch,
             ArchiveEvent::Verified(epoch) => {
                 (self.owner_epoch, self.verified_epoch) = (epoch, Some(epoch));
+                (self.verified_history, self.peer_checks) =
+                    (Some(self.epoch_lease.0), PeerChecks::default());
                 self.is_record_changed |= self.record.refusal.take().is_some();
             }
             ArchiveEvent::Conflict(cause) => {
@@ -203,6 +222,30 @@ impl Gate {
         }
     }
 
+    /// Returns what the peers are to know of the archive, if there is one. `epoch` is the log's.
+    pub fn build_archive_check(&self, now: Duration, epoch: Epoch) -> Option<ArchiveCheck> {
+        self.has_archive.then(|| ArchiveCheck {
+            is_pending: self.archive_end.is_none()
+                && self.archive_failure.is_none()
+                && now < FIRST_CHECK_TIMEOUT,
+            end: self.archive_end.unwrap_or_default(),
+            refused_epoch: if self.record.refusal.is_some() { epoch } else { ANY_EPOCH },
+        })
+    }
+
+    /// Returns the peers' checks, unless this process has verified the committed history itself. No
+    /// record is lost within one history.
+    fn find_peer_checks(&self) -> Option<&PeerChecks> {
+        (self.has_archive && self.verified_history != Some(self.epoch_lease.0))
+            .then_some(&self.peer_checks)
+    }
+
+    /// Returns whether the archive has shown records after `position`, to this replica or a peer.
+    pub fn has_archived_after(&self, position: Position) -> bool {
+        let peer_end = self.find_peer_checks().map(|checks| checks.archive_end);
+        self.archive_end.max(peer_end) > Some(position)
+    }
+
     /// Ends the lease on the previous epoch, because no page server holds any record.
     pub fn end_epoch_lease(&mut self) {
         self.epoch_lease.1 = Duration::ZERO;
@@ -215,31 +258,38 @@ impl Gate {
     }
 
     /// Returns whether the replica takes no requests only because nothing has confirmed `log`. It is
-    /// false if the archive has contradicted `log`, which a replica without the archive cannot see.
+    /// false if the archive has contradicted `log`, which another leader would not change.
     pub fn lacks_confirmation(&self, log: &LocalLog) -> bool {
         matches!(self.verdict, Verdict::Hold(HoldReason::ArchiveCheck | HoldReason::NoMajority))
-            && log.get_end().position >= self.archive_end
+            && !self.has_archived_after(log.get_end().position)
     }
 
     /// Updates the verdict and the record. With `is_lineage_final`, the replica will follow no epoch
     /// that its log lacks.
-    pub fn update_verdict(&mut self, now: Duration, log: &LocalLog, is_lineage_final: bool) {
+    pub fn update_verdict(
+        &mut self,
+        now: Duration,
+        log: &LocalLog,
+        is_leader: bool,
+        is_lineage_final: bool,
+    ) {
         let lineage = log.get_state().get_lineage();
         let (epoch, history_key) = (lineage.get_epoch(), lineage.get_history_key());
         if history_key != self.epoch_lease.0 {
             self.epoch_lease = (history_key, now + self.lease_duration);
+            self.peer_check_deadline = now + PEER_CHECK_TIMEOUT;
         }
-        self.verdict = self.decide_verdict(now, log);
+        self.verdict = self.decide_verdict(now, log, is_leader);
         if self.verdict == Verdict::Hold(HoldReason::UnknownOwner) && is_lineage_final {
             self.handle_archive_event(ArchiveEvent::Conflict(OTHER_OWNER_CAUSE.to_owned()));
-            self.verdict = self.decide_verdict(now, log);
+            self.verdict = self.decide_verdict(now, log, is_leader);
         }
         if self.verdict.accepts_requests() && self.record.served_epoch != epoch {
             (self.record.served_epoch, self.is_record_changed) = (epoch, true);
         }
     }
 
-    fn decide_verdict(&self, now: Duration, log: &LocalLog) -> Verdict {
+    fn decide_verdict(&self, now: Duration, log: &LocalLog, is_leader: bool) -> Verdict {
         let lineage = log.get_state().get_lineage();
         let last_origin = lineage.find_origin(log.get_commit().position);
         // A record shows that its epoch has passed this gate on some replica.
@@ -247,7 +297,7 @@ impl Gate {
         if self.find_other_address().is_some() {
             Verdict::Refuse(RefusalReason::OtherAddress)
         } else if self.has_archive
-            && let Some(verdict) = self.decide_archive_verdict(now, log, has_records)
+            && let Some(verdict) = self.decide_archive_verdict(now, log, is_leader, has_records)
         {
             verdict
         } else if now < self.epoch_lease.1
@@ -266,6 +316,7 @@ impl Gate {
         &self,
         now: Duration,
         log: &LocalLog,
+        is_leader: bool,
         has_records: bool,
     ) -> Option<Verdict> {
         let lineage = log.get_state().get_lineage();
@@ -277,8 +328,22 @@ impl Gate {
             return Some(Verdict::Hold(HoldReason::UnknownOwner));
         }
         let is_verified = self.verified_epoch == Some(epoch);
+        // A verified follower may lag behind the archive. A leader that does has lost records.
+        let must_cover_archive = is_leader || !is_verified;
+        let lacks_log = |end: Position| must_cover_archive && log.get_end().position < end;
+        if self.archive_end.is_some_and(lacks_log) {
+            return Some(Verdict::Hold(HoldReason::ArchiveCheck));
+        }
+        let peer_hold = self.find_peer_checks().and_then(|checks| {
+            let is_waiting = now < self.peer_check_deadline && checks.has_pending_check();
+            let reason = checks.find_refused_peer(epoch).map(HoldReason::RefusedPeer);
+            reason
+                .or((is_waiting || lacks_log(checks.archive_end))
+                    .then_some(HoldReason::ArchiveCheck))
+                .map(Verdict::Hold)
+        });
         if is_verified && !is_failing {
-            return None;
+            return peer_hold;
         }
         let was_owner = has_records
             || self.record.served_epoch == epoch
@@ -286,7 +351,6 @@ impl Gate {
         // The empty disks of a log without a writer may have replaced a lost log.
         let outlasts_outage = was_owner
             && log.get_state().last_writer.0 > 0
-            && log.get_end().position >= self.archive_end
             && (is_failing || now >= FIRST_CHECK_TIMEOUT);
         if !is_verified && !outlasts_outage {
             return Some(Verdict::Hold(HoldReason::ArchiveCheck));
@@ -294,5 +358,6 @@ impl Gate {
         let confirming_count = 1 + self.peer_epochs.values().filter(|peer| **peer == epoch).count();
         (2 * confirming_count <= self.record.replicas.0.len())
             .then_some(Verdict::Hold(HoldReason::NoMajority))
+            .or(peer_hold)
     }
 }

@@ -1,6 +1,5 @@
 //! What a replica reports about its verdict.
 
-use surgepage_format::Position;
 use surgepage_protocol::control::problem::{Impact, Problem};
 
 use super::{Gate, HoldReason, RefusalReason, Verdict};
@@ -10,11 +9,6 @@ pub const OTHER_OWNER_CAUSE: &str = "the archive belongs to another log; mount t
     current log disks, restore the archive into a new cluster, or configure a new archive url";
 
 impl Gate {
-    /// Returns whether the archive has shown records after `position`.
-    pub fn has_archived_after(&self, position: Position) -> bool {
-        self.archive_end > position
-    }
-
     /// Returns why the replica accepts no request, or else the archive's failure.
     pub fn find_problem(&self, is_leader: bool) -> Option<Problem> {
         let failure = self.archive_failure.as_deref();
@@ -30,6 +24,9 @@ impl Gate {
             }
             Verdict::Hold(HoldReason::UnknownOwner) => "it has the epoch that owns the archive",
             Verdict::Hold(HoldReason::ArchiveCheck) => "the archive is checked",
+            Verdict::Hold(HoldReason::RefusedPeer(peer)) => {
+                &format!("the archive is checked, since it has refused log replica {peer}")
+            }
             Verdict::Hold(HoldReason::NoMajority) => "the archive or a majority confirms its epoch",
             Verdict::Hold(HoldReason::EpochLease | HoldReason::Witness) | Verdict::Serve => {
                 return Some(Problem::new("archive_failing", Impact::Degraded, failure?));

@@ -109,10 +109,15 @@ impl Replica {
             first_epoch: self.find_first_epoch(),
             ended_epochs: state.get_lineage().list_ended_epochs(),
             is_proven: self.check_proven().is_ok(),
+            is_current: self.is_settled(),
             shard_map_version: state.get_shard_map().get_id().version,
             has_read_caps: state.has_read_caps(),
             moved_replicas: table.map(ReplicaTable::list_moves).unwrap_or_default(),
             cluster_version: self.get_cluster_version(),
+            archive_check: (self
+                .gate
+                .build_archive_check(self.consensus.get_time(), self.get_epoch()))
+            .filter(|_| !self.is_misplaced()),
         }
     }
 
@@ -127,6 +132,7 @@ impl Replica {
     /// move, and should get this replica's view through [`Self::handle_shared_view`].
     pub fn handle_peer_view(&mut self, peer: ReplicaId, view: &LogView) -> bool {
         self.gate.peer_epochs.insert(peer, view.epoch);
+        self.gate.peer_checks.add_check(peer, view.archive_check.unwrap_or_default());
         if let Some(service) = &mut self.service {
             service.compare_peer_epochs(peer, view);
         }
@@ -184,7 +190,8 @@ impl Replica {
         }
         let is_lineage_final = self.consensus.get_vote().trust == DiskTrust::Proven
             && !self.consensus.may_follow_new_epoch();
-        self.gate.update_verdict(self.consensus.get_time(), &self.consensus.log, is_lineage_final);
+        let (now, is_leader) = (self.consensus.get_time(), self.is_leader());
+        self.gate.update_verdict(now, &self.consensus.log, is_leader, is_lineage_final);
         self.consensus.has_lost_records = self.gate.verdict
             == Verdict::Refuse(RefusalReason::OtherLog)
             || self.gate.has_archived_after(self.get_log().get_end().position)

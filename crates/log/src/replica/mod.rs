@@ -17,7 +17,7 @@ use surgepage_format::{Position, RecordFormat};
 use surgepage_protocol::control::log::{AttestDisks, DiskTrust, LeaderStatistics};
 use surgepage_protocol::control::problem::{Problem, Warning};
 use surgepage_protocol::control::progress::ReportProgress;
-use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::lineage::{ANY_EPOCH, Lineage, Origin};
 use surgepage_protocol::shard::ShardMap;
 use surgepage_protocol::{Epoch, ProtocolVersion, ReplicaId, ServiceError};
 
@@ -199,6 +199,9 @@ impl Replica {
     pub fn poll_output(&mut self, output: &mut Output) {
         let is_fenced = !self.gate.verdict.accepts_requests();
         if let Some(service) = &mut self.service {
+            if !is_fenced {
+                service.record_service();
+            }
             service.poll_replies(&mut self.consensus, is_fenced, &mut self.replies);
         }
         self.poll_gate(output);
@@ -227,6 +230,16 @@ impl Replica {
     pub fn is_log_unused(&self) -> bool {
         self.get_log().get_state().last_writer.0 == 0
             && self.get_log().compute_end_state().last_writer.0 == 0
+    }
+
+    /// Returns whether page servers may have begun with this log, so that they would load no later
+    /// import. It is `None` while the replica may lack the entry that says so.
+    pub fn check_has_served(&self) -> Option<bool> {
+        let log = self.get_log();
+        let has_served = self.gate.record.served_epoch != ANY_EPOCH
+            || log.get_state().has_served()
+            || log.compute_end_state().has_served();
+        (has_served || self.is_settled()).then_some(has_served)
     }
 
     /// Prepares for the process to exit: a leader hands over, and no replica campaigns.
@@ -326,8 +339,9 @@ impl Replica {
     pub fn get_shard_map(&self) -> Result<EncodedShardMap, ServiceError> {
         self.check_proven()?;
         self.check_serving()?;
-        let map = self.get_log().get_state().get_shard_map();
-        if map.get_id().version == 0 {
+        let state = self.get_log().get_state();
+        let map = state.get_shard_map();
+        if map.get_id().version == 0 || !state.has_served() {
             return Err(ServiceError::unavailable("no shard map is known to be committed yet"));
         }
         Ok(map.clone())

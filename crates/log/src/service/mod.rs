@@ -450,6 +450,13 @@ impl LeaderService {
         replies.append(&mut self.admission.refusals);
     }
 
+    /// Proposes the fact that the log serves, which must be committed before a page server begins.
+    pub fn record_service(&mut self) {
+        if !self.proposer.state.has_served() {
+            self.proposer.propose_control(ControlCommand::Annotate(Annotation::Served));
+        }
+    }
+
     /// Answers every request that is still waiting when the term ends.
     pub fn abandon_requests(
         mut self,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use surgepage_format::Position;
 
 use super::define_method;
 use crate::{Epoch, ProtocolVersion, ReplicaId};
@@ -34,6 +35,9 @@ pub struct LogView {
     pub ended_epochs: Vec<Epoch>,
     /// Whether the replica has proof that its disk is current.
     pub is_proven: bool,
+    /// Whether the replica has just been at the end of the saved log, so that `history_id` is committed
+    /// and recent. Release 0.3.0 does not say.
+    pub is_current: bool,
     /// The version of the replica's newest shard map.
     pub shard_map_version: u64,
     /// The replicated version that every node has, as far as the replica knows.
@@ -42,6 +46,22 @@ pub struct LogView {
     pub has_read_caps: bool,
     /// The addresses that replace those of `cluster.toml`.
     pub moved_replicas: Vec<MovedReplica>,
+    /// Absent without an archive. Release 0.3.0 states none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive_check: Option<ArchiveCheck>,
+}
+
+/// What a replica has found in the archive, for the replicas that cannot read it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ArchiveCheck {
+    /// Whether the process has just started, and its first request has not ended.
+    pub is_pending: bool,
+    /// The end of the archived log, when the replica last read it.
+    pub end: Position,
+    /// The epoch of the replica's log if the archive has refused that, or else
+    /// [`crate::lineage::ANY_EPOCH`].
+    pub refused_epoch: Epoch,
 }
 
 /// The address of a log replica.

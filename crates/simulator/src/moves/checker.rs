@@ -14,6 +14,8 @@ pub struct AppendChecker {
     pub batches: BTreeMap<(Epoch, Position), u64>,
     /// The epochs that must acknowledge nothing more.
     pub ended_epochs: BTreeSet<Epoch>,
+    /// Whether one epoch may acknowledge two batches at a position.
+    pub accepts_forks: bool,
 }
 
 impl AppendChecker {
@@ -23,7 +25,10 @@ impl AppendChecker {
             "the ended epoch {epoch} acknowledges {start}"
         );
         let other_number = self.batches.insert((epoch, start), number);
-        assert_eq!(other_number, None, "epoch {epoch} acknowledges two batches at {start}");
+        assert!(
+            other_number.is_none() || self.accepts_forks,
+            "epoch {epoch} acknowledges two batches at {start}"
+        );
     }
 
     /// Accepts the loss of the batches of `epoch` after `end`, as `--accept-loss-after` does.

@@ -10,7 +10,7 @@ use super::host::Host;
 
 impl Site {
     /// Returns hosts without a process that have copies of the members' directories.
-    fn copy_directories(&self) -> Vec<Host> {
+    pub(super) fn copy_directories(&self) -> Vec<Host> {
         let copy_directory = |host: &Host| {
             let copy = Host::new(&host.config, host.id);
             copy.disk.lock_state().files = host.disk.lock_state().files.clone();
@@ -20,7 +20,7 @@ impl Site {
     }
 
     /// Restarts every member on its directory in `copies`. A reboot removes the marks.
-    fn restart_on_directories(&mut self, copies: Vec<Host>, is_reboot: bool) {
+    pub(super) fn restart_on_directories(&mut self, copies: Vec<Host>, is_reboot: bool) {
         for (index, copy) in copies.into_iter().enumerate() {
             self.stop_process(index);
             let host = &mut self.hosts[index];

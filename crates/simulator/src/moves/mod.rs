@@ -4,7 +4,11 @@
 //! Every leader gets appends, whichever cluster it belongs to, and [`checker`] sees every reply.
 
 mod archive;
+#[cfg(test)]
+mod archive_evidence;
 mod checker;
+#[cfg(test)]
+mod forks;
 mod host;
 #[cfg(test)]
 mod marks;

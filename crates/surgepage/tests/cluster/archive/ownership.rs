@@ -291,11 +291,6 @@ async fn started_cluster_refuses_an_archive_that_was_imported_afterwards() {
             (archive, config.no_archive) = (config.archive.clone(), no_archive);
         })
         .await;
-        // A follower begins to serve after its leader, and only then records that it has.
-        wait_for_replicas(&cluster.connect(), "every replica serves", |replica| {
-            replica.problems.is_empty()
-        })
-        .await;
         cluster.kill_all();
         archive.as_mut().unwrap().url += "-imported";
         cluster
