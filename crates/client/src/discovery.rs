@@ -98,29 +98,41 @@ impl SharedState {
     async fn poll_replicas(&self) -> Option<Vec<String>> {
         let (replicas, knowledge) = (&self.log_service.replicas, &self.log_service.knowledge);
         let start_time = Instant::now();
-        let mut calls: FuturesUnordered<_> = (0..replicas.len())
-            .map(|index| async move { (index, replicas[index].call(&GetLogView {}).await) })
-            .collect();
+        let call_replica = async |index: usize, delay: Duration| {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            (index, replicas[index].call(&GetLogView {}).await)
+        };
+        let mut calls: FuturesUnordered<_> =
+            (0..replicas.len()).map(|index| call_replica(index, Duration::ZERO)).collect();
+        let mut silent_indexes = BTreeSet::from_iter(0..replicas.len());
         let mut votes = vec![(ANY_EPOCH, 0); replicas.len()];
         let mut reused_addresses = Vec::new();
-        while find_majority_epoch(&votes).is_none() {
+        while find_majority_epoch(&votes).is_none() && !silent_indexes.is_empty() {
             let next_reply = timeout_at(start_time + POLL_TIMEOUT, calls.next()).await;
             let Ok(Some((index, reply))) = next_reply else { break };
+            let is_first_reply = silent_indexes.remove(&index);
             match reply {
                 Ok(view) => {
                     self.adopt_view(&view);
                     votes[index] = (view.epoch, view.history_id);
+                    if view.is_current {
+                        knowledge.update_history(|lease| lease.observe_history(votes[index]));
+                    }
                 }
-                Err(ClientError::Handshake { address, .. }) => reused_addresses.push(address),
+                Err(ClientError::Handshake { address, .. }) if is_first_reply => {
+                    reused_addresses.push(address)
+                }
                 Err(_) => {}
+            }
+            // A silent replica must not delay a new history id for longer than the epoch's lease.
+            if knowledge.epoch.is_pinned() {
+                calls.push(call_replica(index, READER_POLL_INTERVAL));
             }
         }
         if let Some(epoch) = find_majority_epoch(&votes) {
-            let previous_history_id = knowledge.epoch.get_history_id();
-            knowledge.epoch.confirm_epoch(epoch, start_time);
-            if epoch.1 != previous_history_id {
-                knowledge.history_changes.send_replace(());
-            }
+            knowledge.update_history(|lease| lease.confirm_epoch(epoch, start_time));
         }
         let mut poll_time = knowledge.poll_time.lock().expect("no holder panics");
         *poll_time = Some(start_time).max(*poll_time);

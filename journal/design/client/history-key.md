@@ -37,4 +37,5 @@ Three cases stay outside the fault model. Each needs a majority of older disks, 
 |---|---|---|
 | A client of 0.2.0 | A server without the log refuses a bare epoch. | Every client sends that until the first power loss, so each loss of quorum would stop pinned readers. |
 | A pinned client that no majority answers | It takes the history id of any one current replica. | Its polls then wait 2 s for the silent replicas, which is longer than the lease of 1 s. Without a lease, only a history id in every reply with a position would be exact. |
+| The same, in 0.4.0 | It also asks the replicas that answer again every 300 ms. | [It works](../../bugs/client/bug-pinned-client-misses-history-id.md), unless the client reaches no replica. |
 | Disks from before the upgrade | Their leader draws a history id if all replicas run 0.3.0. | That state is also a power loss in the middle of an upgrade, where page servers of 0.2.0 would refuse every read. |

@@ -105,6 +105,15 @@ impl EpochLease {
         }
     }
 
+    /// Takes the history id of one current replica, if this client is pinned to its `epoch`. Such a
+    /// client gets positions without a majority, and no page server of a lost history may answer them.
+    pub fn observe_history(&self, (epoch, history_id): (Epoch, u32)) {
+        let _evidence = self.evidence.lock().expect("no holder panics");
+        if self.is_pinned() && self.get_accepted_epoch() == Some(epoch) {
+            self.history_id.store(history_id, Release);
+        }
+    }
+
     /// Takes the epoch of a leader's reply, which may have been under way for any time. It fails
     /// unless calls succeed in that epoch.
     pub fn observe_epoch(&self, epoch: Epoch, now: Instant) -> Result<(), ClientError> {

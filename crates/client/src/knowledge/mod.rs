@@ -46,6 +46,15 @@ impl LogKnowledge {
         }
     }
 
+    /// Runs `update`, and notifies `history_changes` if it has changed the history id.
+    pub fn update_history(&self, update: impl FnOnce(&EpochLease)) {
+        let previous_history_id = self.epoch.get_history_id();
+        update(&self.epoch);
+        if self.epoch.get_history_id() != previous_history_id {
+            self.history_changes.send_replace(());
+        }
+    }
+
     pub fn compute_poll_delay(&self) -> Duration {
         let is_active = self.has_reader.load(Relaxed) || self.history_changes.receiver_count() > 0;
         let interval = if is_active { READER_POLL_INTERVAL } else { MAX_POLL_INTERVAL };

@@ -7,7 +7,7 @@ use surgepage_client::{ClientError, LeaseId, PAGE_SIZE, PageId, Position, Servic
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::log::{AcquireLease, ReleaseLease, Subscribe};
 use surgepage_protocol::frame::WHOLE_REQUEST;
-use surgepage_protocol::lineage::{Lineage, Origin};
+use surgepage_protocol::lineage::{Lineage, Origin, compute_history_key};
 use surgepage_protocol::message::GetPages;
 use surgepage_protocol::records::{RecordsFrame, RecordsHeader};
 use surgepage_protocol::{Epoch, Term};
@@ -70,6 +70,28 @@ async fn pinned_lease_call_fails_if_the_next_epoch_answers_it() {
         assert_eq!(cluster.run_with(call, handle_request).await, Err(EPOCH_ENDED));
         assert_eq!(client.get_shard_map().await, Err(EPOCH_ENDED));
     }
+}
+
+#[tokio::test]
+async fn pinned_client_names_the_history_of_a_single_current_replica() {
+    let mut cluster = MockCluster::start_with([0; 3], 3).await;
+    let client = cluster.client.clone();
+    client.pin_epoch().await.unwrap();
+    cluster.log.lock().unwrap().is_majority_silent = true;
+    cluster.log.lock().unwrap().history_id = 7;
+    // A page has the low byte of the key that its request names.
+    let handle_request = |request: Request| {
+        let key = GetPages::decode(&request.frame.body).unwrap().epoch;
+        request.send_body(0, &[key.0 as u8; PAGE_SIZE]);
+    };
+    let read_until_change = async {
+        let expected = compute_history_key(Epoch(1), 7).0 as u8;
+        let page_id = PageId::new(1, 0);
+        while client.get_page(page_id, Position(100)).await.unwrap().unwrap()[0] != expected {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    cluster.run_with(read_until_change, handle_request).await;
 }
 
 #[tokio::test]

@@ -23,7 +23,7 @@ use surgepage_protocol::control::page_server::{WatchLoad, WorkerLoad};
 use surgepage_protocol::control::{ControlCall, ControlRequest};
 use surgepage_protocol::frame::{Frame, FrameKind, encode_error};
 use surgepage_protocol::shard::ShardMap;
-use surgepage_protocol::{Epoch, NodeId, ServerId, WorkerId};
+use surgepage_protocol::{Epoch, NodeId, ReplicaId, ServerId, WorkerId};
 use surgepage_transport::{Connection, FrameSender, Listener};
 use tokio::sync::mpsc;
 
@@ -51,6 +51,8 @@ impl Request {
 #[derive(Default)]
 struct MockLog {
     history_id: u32,
+    /// Whether only replica 0 answers.
+    is_majority_silent: bool,
     /// A method whose calls get no reply.
     ignored_method: Option<&'static str>,
     called_methods: Vec<String>,
@@ -79,6 +81,10 @@ impl MockCluster {
     }
 
     async fn start_with_pressures(pressures: [u8; 3]) -> Self {
+        Self::start_with(pressures, 1).await
+    }
+
+    async fn start_with(pressures: [u8; 3], replica_count: u32) -> Self {
         let address = || "127.0.0.1:0".to_owned();
         let build_server = |id| PageServerConfig {
             id,
@@ -87,15 +93,17 @@ impl MockCluster {
             worker_count: 1,
             ..Default::default()
         };
+        let build_replica = |id| LogReplicaConfig {
+            id,
+            address: address(),
+            data_directory: format!("log-replica-{id}").into(),
+            ..Default::default()
+        };
         let mut config = ClusterConfig {
             cluster_id: uuid::Uuid::new_v4(),
             shard_count: 1,
             no_archive: true,
-            log_replicas: vec![LogReplicaConfig {
-                address: address(),
-                data_directory: "log-replica-0".into(),
-                ..Default::default()
-            }],
+            log_replicas: (0..replica_count).map(ReplicaId).map(build_replica).collect(),
             page_servers: (0..3).map(ServerId).map(build_server).collect(),
             ..Default::default()
         };
@@ -106,7 +114,7 @@ impl MockCluster {
             let mut listener = Listener::bind(&config, node.id).await.unwrap();
             let address = listener.get_local_address().unwrap().to_string();
             match node.id {
-                NodeId::LogReplica(_) => config.log_replicas[0].address = address,
+                NodeId::LogReplica(id) => config.log_replicas[id.0 as usize].address = address,
                 NodeId::PageServer(id) => config.page_servers[id.0 as usize].address = address,
             }
             let (shard_map, log, request_sender) =
@@ -189,7 +197,10 @@ async fn serve_connection(
         if let Ok(call) = frame.parse_json::<ControlCall>() {
             let mut log = log.lock().unwrap();
             log.called_methods.push(call.method.to_string());
-            if log.ignored_method == Some(&*call.method) {
+            if log.ignored_method == Some(&*call.method)
+                || log.is_majority_silent
+                    && matches!(endpoint, Endpoint::LogReplica(id) if id.0 > 0)
+            {
                 continue;
             }
         }
@@ -203,7 +214,13 @@ async fn serve_connection(
         if frame.parse_json::<ControlCall>().is_ok_and(|call| call.method == GetLogView::METHOD) {
             let epoch = shard_map.lock().unwrap().epoch;
             let history_id = log.lock().unwrap().history_id;
-            let view = LogView { epoch, history_id, is_proven: true, ..Default::default() };
+            let view = LogView {
+                epoch,
+                history_id,
+                is_proven: true,
+                is_current: true,
+                ..Default::default()
+            };
             sender.send(|output| GetLogView::encode_reply(output, frame.request_id, &Ok(view)));
             continue;
         }
