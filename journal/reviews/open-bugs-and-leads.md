@@ -10,6 +10,8 @@ suspicions that nobody has reproduced. Models found and labelled all of them. Pa
 | A late segment refuses a new epoch | The replicas cannot tell it from the upload of old replicas that still acknowledge appends, whose records the refusal keeps. | A decision to drop archived records. [The options](../design/archive/origins.md#a-segment-that-precedes-the-change-of-the-owner) were rejected. |
 | History that does not fit | A server must hold every page that changed within `history`. | That history on disk. |
 | A truncation behind its writer's batches | No reserve holds a writer's whole window (../bugs/log/bug-history-known-8-truncation-behind-refused-appends.md). | A truncation that overtakes, which breaks the order of a writer's batches. |
+| Two logs | No process can tell a silent cluster from a dead one, or a clone from a reboot. | A lease on the archive, which [stops writes in every outage](../design/log/forks-outside-the-fault-model.md). |
+| The tail of a forced recovery | The surviving disk is the same whether its tail was acknowledged or replaced. | [A second commit for each conditional batch](../design/log/forced-recovery.md#a-tail-without-evidence). |
 | A refused stream | The removed segment is the only proof against a diverged clone (../bugs/postgres/bug-pgfail-known-28-stream-refuses-true-primary.md). | Another proof. |
 | A shortened table | Nothing but the manifest records its length (../bugs/postgres/bug-import-accepts-shortened-file.md). | A refusal of every backup without a manifest. |
 | A damaged last write | Recycled segments have arbitrary old bytes. With several damaged blocks, the last 20 ms are affected. | A second sync for each commit, or zeroed segments. |
@@ -24,7 +26,7 @@ A model reproduced these on real processes. No fix was attempted.
 |---|---|---|
 | Existing directories on btrfs or large blocks | New ones are refused, but these must open (../bugs/store/bug-assume-file-system-keeps-space.md). | A budget for the allocated space of each file. |
 
-[The remedies for forked logs](../design/log/forks-outside-the-fault-model.md) were rejected on paper. A move that waited longer than 30 s for a page could never drain a server with a lost one.
+A rebuild that waited longer than 30 s for a page would leave a shard with a lost page without its second copy.
 No fix is possible if every copy is a foreign store of 0.1.0 (../bugs/archive/bug-backup-known-j8-foreign-store.md).
 
 The following need a real device, a shaped link, dedicated cores or many machines, and were not run again.
@@ -39,7 +41,7 @@ Most come from reading the fixes, and none has an expected-failure test.
 
 ### Log and clients
 
-- Unless a page server shows otherwise, a forced recovery keeps the survivor's uncommitted tail, so a batch that was refused as a conflict can become saved. `--accept-loss-after` accepts any position up to the survivor's end.
+- `--accept-loss-after` accepts any position up to the survivor's end.
 - An open writer of a later epoch is no evidence against older disks. `OpenedWriter` and `ConfirmAppend` could carry the epochs.
 - A page server of a sibling epoch, from two recoveries of one log, stops a rebooted log only while it reports and is in the shard map.
 - A replica that followed older disks which acknowledged records does not leave by itself; `status` names the steps.
@@ -143,10 +145,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 
 ## Left by the last fixes of 0.4.0
 
-- Reproduced: one second of wrong bytes in `runs` at a start renames the last copy's intact store (page-server/src/store_files.rs). 0.3.0 does the same. No fix was tried.
 - A late replica of a stopped log that has begun a segment since the older disks ran cannot leave that log, and may make the intact one record a false `saved_records_lost`.
-- A slow disk, link or CPU can make a leader hand over although the archive contradicts its log (log/src/handover/mod.rs).
-- One object that `branch delete` and `branch detach` both create with a conditional write would close their remaining race.
 - A start with `summarize_wal` on waits for the archive if the summaries end before the replicas' WAL. A base backup omits a relation file that was removed before its listing.
 - A passing read error during the search for an overwrite skips that run (store/src/replay/task.rs). Two brief mismatches 30 s apart may count as one (worker/src/transfer/mismatch_timer.rs).
 - With a primary or log replicas of 0.3.0, `switchover` still loses unlogged tables without a warning (7 of 7 runs), and an automatic node of 0.3.0 still becomes the primary of an imported backup.
