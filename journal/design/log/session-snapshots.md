@@ -14,5 +14,9 @@ that [stalled commits](../../bugs/log/bug-core-abandoned-sessions-stall-commits.
 | Appends that tell which results the client has | | It needs a new append frame and a new entry on the hot path, and keeps everything for writers that die with a full window. |
 | A snapshot in only some segments, or idle sessions in a file of their own | | Recovery, trimming and the detection of older disks rely on self-contained segments. Only this would remove the stall, and it was not built. |
 
+**Measured** with 4,090 abandoned sessions, five nodes on four CPUs of a busy Xeon VM and one disk, in alternating runs of nine segments. The slowest append of a segment
+had a median of 45, 49 and 57 ms before, and 28, 29 and 31 ms after. Without those sessions it was 2 ms. In one profile, a replica spent about 8 ms for each segment
+in the allocator, which the copies of the holders use, and 2.5 ms on the packing. A cached encoding of each idle session would save most of both.
+
 The packed form is used from cluster version 4, since a leader also sends snapshots to its followers. It starts with an index that no entry has, so every earlier snapshot still decodes,
 and an earlier decoder fails on it.

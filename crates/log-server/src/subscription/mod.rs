@@ -34,8 +34,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(80);
 const MAX_QUEUE_BYTES: usize = 4 << 20;
 const TOTAL_QUEUE_BYTES: usize = 512 << 20;
 
-/// The bound on what one subscriber's share of a batch adds to its queue. It exceeds a batch's size.
-const MAX_BATCH_QUEUE_BYTES: usize = 32 << 20;
+/// The bound on what one subscriber's share of a batch adds to its queue. Both bounds together
+/// hold the largest batch, so that only one that expands is split twice.
+const MAX_BATCH_QUEUE_BYTES: usize = 16 << 20;
 
 type Subscribers = Vec<Subscriber<Target>>;
 

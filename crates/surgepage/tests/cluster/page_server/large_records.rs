@@ -116,10 +116,18 @@ async fn replica_queues_only_a_part_of_a_commit_that_drops_1_600_000_relations()
         config.start_position = Position(SEGMENT_BYTES);
         config.no_archive = true;
     });
-    let Scenario { client, writer, cluster: _cluster, .. } = Scenario::connect(cluster.await).await;
+    let Scenario { client, writer, cluster, .. } = Scenario::connect(cluster.await).await;
     let mut wal = WalEncoder::default();
     wal.push_commit(&Vec::from_iter(1..=1_600_000));
-    let end = writer.append(wal.bytes).await.unwrap().end;
+    let commit_bytes = wal.bytes.len();
+    wal.push_page_image(1);
+    let servers = [0, 1, 2, 3].map(|id| NodeId::PageServer(ServerId(id)));
+    servers.iter().for_each(|&server| cluster.pause(server));
+    let commit_end = writer.append(wal.bytes[..commit_bytes].to_vec()).await.unwrap().end;
+    let end = writer.append(wal.bytes[commit_bytes..].to_vec()).await.unwrap().end;
+    // The same thread sends the second batch, after it has split the commit.
+    client.subscribe(commit_end).read_batch().await.unwrap();
+    servers.iter().for_each(|&server| cluster.resume(server));
     let usage = wait_until("every worker has the commit", async || {
         let mut status = client.get_cluster_status().await;
         let servers = status.page_servers.into_iter().filter_map(|server| server.status);
