@@ -43,3 +43,5 @@ Four one-core servers, 60,000 reads and 30 MB of log a second, TLS, on an otherw
 | 0.5 ms | 0.57, 0.78 | 1.8, 2.6 | 1.007, 1.009 |
 
 Both hide every stall, so the minimum stays. It was not tried at the full rate or in an overload.
+
+[Stalls at the full rate](stalls.md) has the later trials.

@@ -34,6 +34,10 @@ const MAX_DEBT: Duration = Duration::from_secs(2);
 const BACKOFF_HALF_LIFE: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
+/// The backoff ends once the primary has sent nothing for this long. A replica that hedges have
+/// slowed down keeps sending, so it has stalled (journal/design/client/stalls.md).
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(2);
+
 pub(super) struct HedgePolicy {
     /// How long a read waits for its position before a hedge starts.
     delay: Duration,
@@ -45,6 +49,8 @@ pub(super) struct HedgePolicy {
     debt_end_time: Instant,
     /// When the minimum delay is [`MIN_DELAY`] again.
     backoff_end_time: Instant,
+    /// When the worker last indexed a frame.
+    pub last_frame_time: Instant,
 }
 
 impl HedgePolicy {
@@ -55,6 +61,7 @@ impl HedgePolicy {
             has_delivered: false,
             debt_end_time: now,
             backoff_end_time: now,
+            last_frame_time: now,
         }
     }
 
@@ -65,7 +72,8 @@ impl HedgePolicy {
         let scarcity = (2.0 * debt.div_duration_f64(MAX_DEBT) - 1.0).clamp(0.0, 1.0);
         let doubling_count =
             (self.backoff_end_time - wait_start).div_duration_f64(BACKOFF_HALF_LIFE);
-        let delay = self.delay.max(MIN_DELAY.mul_f64(doubling_count.exp2()));
+        let silence_delay = self.last_frame_time - wait_start + SILENCE_TIMEOUT;
+        let delay = self.delay.max(MIN_DELAY.mul_f64(doubling_count.exp2()).min(silence_delay));
         wait_start + delay.max(MAX_DELAY.mul_f64(scarcity)).max(debt.saturating_sub(MAX_DEBT))
     }
 
@@ -124,20 +132,30 @@ impl HedgePolicy {
 mod tests {
     use super::*;
 
-    #[test]
-    fn each_of_several_close_hedges_needs_a_longer_wait() {
+    /// Returns the delays of four close hedges. `frame_delay` is from a read to the primary's last frame.
+    fn list_delay_millis(frame_delay: Duration) -> [u128; 4] {
         #[allow(clippy::disallowed_methods, reason = "only differences of times are used")]
         let mut now = Instant::now();
         let mut policy = HedgePolicy::new(now);
-        let delay_millis = [(); 4].map(|()| {
+        [(); 4].map(|()| {
+            policy.last_frame_time = now + frame_delay;
             let delay = policy.get_start_time(now) - now;
             policy.record_hedge_start(now + delay);
             policy.record_delivery();
             now += delay + Duration::from_millis(20);
             policy.record_hedge_end(now);
             delay.as_millis()
-        });
-        assert_eq!(delay_millis, [1, 2, 3, 7]);
+        })
+    }
+
+    #[test]
+    fn each_of_several_close_hedges_needs_a_longer_wait() {
+        assert_eq!(list_delay_millis(Duration::from_millis(7)), [1, 2, 3, 7]);
+    }
+
+    #[test]
+    fn earlier_hedges_do_not_expose_a_stall_of_the_primary() {
+        assert_eq!(list_delay_millis(Duration::ZERO), [1, 2, 2, 2]);
     }
 
     #[test]

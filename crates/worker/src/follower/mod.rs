@@ -144,6 +144,7 @@ impl LogFollower {
                 || state.get_received_position() > previous_received
         };
         self.indexer.start_quantum();
+        self.hedge_policy.last_frame_time = state.log.last_frame_time;
         self.update_lookahead(state, reads);
         if now >= self.next_check_time {
             self.next_check_time = now + CHECK_INTERVAL;
