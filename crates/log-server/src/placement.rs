@@ -139,6 +139,7 @@ pub(crate) async fn run_placement(handle: &LogHandle) {
             None => handle.0.disk_problems.clear_problem(LAGGING_SERVER_PROBLEM),
         }
         input.stalled_servers.extend(lagging_server);
+        driver.timers.continue_drains(Instant::now(), &mut input.stalled_servers);
         input.blocked_servers =
             driver.blocks.update_servers(Instant::now(), timeout, &input, &mut driver.timers);
         let placement_status = driver.compute_status(handle.get_config());

@@ -4,7 +4,7 @@
 //! The leader's status lists the durations, and each follower keeps the latest list. A new leader
 //! continues a timer only if it sees the same fault from the start of its term.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use surgepage_protocol::ServerId;
@@ -68,10 +68,25 @@ impl FaultTimers {
         duration
     }
 
+    /// Records the `servers` that this leader drains for a fault. Until it can judge the faults, it
+    /// adds those of the previous leader, whose moves it would otherwise cancel.
+    pub fn continue_drains(&mut self, now: Instant, servers: &mut BTreeSet<ServerId>) {
+        let keys = servers.iter().map(|server| (*server, ServerFault::Drained));
+        self.durations.extend(keys.map(|key| (key, Duration::ZERO)));
+        if self.is_starting(now) {
+            let keys = self.inherited.0.keys().filter(|(_, fault)| *fault == ServerFault::Drained);
+            servers.extend(keys.map(|(server, _)| *server));
+        }
+    }
+
+    fn is_starting(&self, now: Instant) -> bool {
+        now < self.term_start + MAX_DETECTION_DELAY + MIN_FAULT_DURATION
+    }
+
     /// Returns the measured faults, and the inherited ones that this leader cannot judge yet.
     pub fn take_timers(&mut self, now: Instant) -> Vec<FaultTimer> {
         let mut durations = std::mem::take(&mut self.durations);
-        if now < self.term_start + MAX_DETECTION_DELAY + MIN_FAULT_DURATION {
+        if self.is_starting(now) {
             for (key, start_time) in &self.inherited.0 {
                 durations.entry(*key).or_insert(now - *start_time);
             }
@@ -110,6 +125,20 @@ mod tests {
         assert_eq!(measure_silence(2000, &[Some(0); 10]), 20_000);
         assert_eq!(measure_silence(5000, &[Some(0), None, Some(0)]), 5000);
         assert_eq!(measure_silence(5000, &[Some(0), Some(2000)]), 3000);
+    }
+
+    #[test]
+    fn new_leader_continues_a_drain_until_it_can_judge_the_server() {
+        let now = Instant::now();
+        let mut timers = FaultTimers::new(now, FaultStartTimes::default());
+        timers.continue_drains(now, &mut [ServerId(1)].into());
+        let inherited = FaultStartTimes::from_timers(now, &timers.take_timers(now));
+        let mut timers = FaultTimers::new(now, inherited);
+        for (seconds, is_drained) in [(0, true), (2, true), (3, false)] {
+            let mut servers = BTreeSet::new();
+            timers.continue_drains(now + Duration::from_secs(seconds), &mut servers);
+            assert_eq!(servers.contains(&ServerId(1)), is_drained, "{seconds} s");
+        }
     }
 
     #[test]

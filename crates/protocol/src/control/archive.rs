@@ -70,6 +70,8 @@ pub enum ServerFault {
     Stalled,
     /// One of its workers is behind the log, and does not gain.
     Lagging,
+    /// Its shards are copied elsewhere because it has stalled or lags. This has no duration.
+    Drained,
     /// It cannot load shards.
     Blocked,
     /// A fault that only a later release defines.
