@@ -12,13 +12,13 @@ use crate::server::Server;
 
 /// A server runs one more job of level 0 for this much memory of its stores, so that the requests of
 /// one overlap the computation of the others. It runs half as many merges of level 1.
-const STORE_BYTES_PER_SLOT: u64 = 512 << 20;
-const MAX_SLOT_COUNT: u64 = 4;
+const STORE_BYTES_PER_SLOT: u64 = 256 << 20;
+const MAX_SLOT_COUNT: usize = 4;
 
 /// The peak memory of a job for each byte of its log, up to the size of a run of level 0.
 const MEMORY_PER_LOG_BYTE: u64 = 4;
 
-/// What a job on a server with several slots takes in addition, for more requests in flight.
+/// What a job on a server with all slots takes in addition, for more requests in flight.
 const PARALLEL_REQUEST_BYTES: u64 = 32 << 20;
 
 /// The cache for the blocks that hold start pages and truncations.
@@ -27,6 +27,7 @@ const CACHE_BYTES: u64 = 12 << 20;
 /// The ranges that a job has tried, each with its run or its error.
 pub(super) type JobResult = Vec<(SegmentRange, Result<RunName, ArchiveError>)>;
 
+#[derive(Clone)]
 pub(super) struct Job {
     pub level: usize,
     pub ranges: Vec<SegmentRange>,
@@ -37,7 +38,7 @@ pub(super) struct Job {
 /// Returns how many jobs of `level` the server runs at once.
 pub(super) fn count_job_slots(server: &Server, level: usize) -> usize {
     let store_bytes = server.memory.store_bytes * server.workers.len() as u64;
-    ((store_bytes / STORE_BYTES_PER_SLOT).min(MAX_SLOT_COUNT) as usize >> level).max(1)
+    (MAX_SLOT_COUNT.min((store_bytes / STORE_BYTES_PER_SLOT) as usize) >> level).max(1)
 }
 
 impl Job {
@@ -50,7 +51,8 @@ impl Job {
     ) -> JobResult {
         let log_bytes: u64 =
             self.ranges.iter().map(|range| range.end.bytes_since(range.start)).sum();
-        let is_parallel = count_job_slots(server, 0) > 1 && log_bytes >= get_level_bytes(0);
+        let is_parallel =
+            count_job_slots(server, 0) == MAX_SLOT_COUNT && log_bytes >= get_level_bytes(0);
         let memory_bytes = MEMORY_PER_LOG_BYTE * log_bytes.min(get_level_bytes(0))
             + if is_parallel { PARALLEL_REQUEST_BYTES } else { 0 };
         if !make_room(&server.own_config, memory_bytes).await.unwrap_or(false) {

@@ -4,6 +4,7 @@
 //! builders of one range only duplicate work, so they need no lock.
 
 mod job;
+mod job_threads;
 mod level;
 mod rotation;
 mod scrub;
@@ -23,6 +24,7 @@ use tokio::task::{JoinHandle, JoinSet, spawn_local};
 use tokio::time::{Instant, sleep};
 
 use self::job::{Job, JobResult, count_job_slots};
+use self::job_threads::{ArchiveVersion, JobThreads};
 use self::level::Level;
 use self::rotation::Rotation;
 use self::throttle::{Pace, run_throttle};
@@ -53,6 +55,8 @@ struct Indexer {
     server: Arc<Server>,
     client: Client,
     archive: Option<Archive>,
+    open_count: u64,
+    threads: JobThreads,
     pace: watch::Receiver<Pace>,
     is_paused: watch::Receiver<bool>,
     levels: [Level; INDEX_LEVEL_COUNT],
@@ -83,6 +87,8 @@ pub(crate) fn start_indexer(server: Arc<Server>) -> std::io::Result<()> {
         let (jobs, superseded_times, deletion, unfinished_runs, archive, completion) =
             Default::default();
         Indexer {
+            open_count: 0,
+            threads: JobThreads::new(server.clone(), is_paused.clone()),
             server,
             client,
             archive,
@@ -166,8 +172,9 @@ impl Indexer {
         };
         let archive = match self.archive.take() {
             Some(archive) => archive,
-            None => Archive::open(&server.config).await?,
+            None => Archive::open(&server.config).await.inspect(|_| self.open_count += 1)?,
         };
+        let version = ArchiveVersion { id: archive.get_id(), open_count: self.open_count };
         let end =
             archive.get_verified_end(&self.client.call_leader(&GetReplicaStatus {}).await?)?;
         let (start, runs) = tokio::try_join!(archive.read_log_start(), archive.list_runs())?;
@@ -214,18 +221,9 @@ impl Indexer {
             let level = &mut self.levels[index];
             for ranges in level.start_jobs(ranges, slot_count, incomplete_run_delay, now) {
                 // Lower levels are soon merged, so their size does not matter.
-                let job = Job {
-                    level: index,
-                    ranges,
-                    rotation,
-                    is_compressed: !plan.has_level(index + 1),
-                };
-                let (server, archive, is_paused) =
-                    (server.clone(), archive.clone(), self.is_paused.clone());
-                self.jobs.spawn_local(async move {
-                    let results = job.build_runs(&server, archive, is_paused).await;
-                    (job, results)
-                });
+                let is_compressed = !plan.has_level(index + 1);
+                let job = Job { level: index, ranges, rotation, is_compressed };
+                self.jobs.spawn_local(self.threads.start_job(job, version));
             }
         }
         self.completion = is_complete.then_some((now, end));
