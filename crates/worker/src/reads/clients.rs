@@ -52,6 +52,8 @@ pub(crate) struct ClientState {
     pub waiting_page_count: usize,
     pub queued_page_count: usize,
     pub started_page_count: usize,
+    /// The metadata queries among `waiting_page_count`.
+    pub waiting_query_count: usize,
     /// The id of the client's `watch_load` request, and the last reply to it.
     pub load_watch: Option<(u64, WorkerLoad)>,
     /// Whether that request has stated that the client reads absence markers itself.
@@ -144,6 +146,7 @@ impl ClientTable {
             waiting_page_count: 0,
             queued_page_count: 0,
             started_page_count: 0,
+            waiting_query_count: 0,
             load_watch: None,
             checks_absence_markers: false,
             is_scheduled: false,

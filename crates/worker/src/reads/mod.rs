@@ -182,6 +182,7 @@ impl ReadQueue {
             return Err(ServiceError::NotYetReceived { requested: request.position, received });
         }
         connection.waiting_page_count += request.get_page_count();
+        connection.waiting_query_count += usize::from(request.is_query());
         let deadline = request.arrival_time + wait_timeout;
         self.waiting.insert_request(client, request, deadline);
         Ok(())
@@ -218,6 +219,7 @@ impl ReadQueue {
         {
             let Some(connection) = self.clients.get_client_mut(client) else { continue };
             connection.waiting_page_count -= request.get_page_count();
+            connection.waiting_query_count -= usize::from(request.is_query());
             let error = if request.store_position > received {
                 ServiceError::NotYetReceived { requested: request.position, received }
             } else if let Err(error) = state.check_epoch(request.epoch)

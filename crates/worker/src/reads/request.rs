@@ -97,6 +97,10 @@ impl Request {
         )
     }
 
+    pub fn is_query(&self) -> bool {
+        matches!(self.target, Target::Metadata(_))
+    }
+
     /// Returns the request's weight in the queues' limits. A metadata query counts as one page.
     pub fn get_page_count(&self) -> usize {
         match &self.target {

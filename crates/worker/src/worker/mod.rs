@@ -282,6 +282,11 @@ impl<H: Host> Worker<H> {
         self.reads.clients.count_waiting_clients()
     }
 
+    /// Returns how many control requests of `client` wait for their position.
+    pub fn count_waiting_queries(&self, client: ClientId) -> usize {
+        self.reads.clients.get_client(client).map_or(0, |state| state.waiting_query_count)
+    }
+
     /// Wakes `waker` once, when the queue of `client` has become shorter or its round has ended.
     pub fn wake_after_turn(&mut self, client: ClientId, waker: std::task::Waker) {
         self.reads.clients.wake_after_turn(client, waker);

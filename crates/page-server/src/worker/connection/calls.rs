@@ -36,6 +36,19 @@ impl ServerCalls {
         )))
     }
 
+    /// Refuses a control request beyond the limit, which the connection's tasks share with the
+    /// `waiting_query_count` requests that wait in the worker.
+    #[cold]
+    pub fn check_call_limit(&mut self, waiting_query_count: usize) -> Result<(), ServiceError> {
+        while self.tasks.try_join_next().is_some() {}
+        if self.tasks.len() + waiting_query_count >= MAX_CONTROL_REQUESTS_IN_FLIGHT {
+            return Err(ServiceError::unavailable(format!(
+                "the connection has {MAX_CONTROL_REQUESTS_IN_FLIGHT} control requests in flight"
+            )));
+        }
+        Ok(())
+    }
+
     /// Starts the task that answers `call`.
     #[cold]
     pub fn start_call(
@@ -44,18 +57,11 @@ impl ServerCalls {
         sender: &FrameSender,
         request_id: u64,
         call: ControlCall,
-    ) -> Result<(), ServiceError> {
+    ) {
         self.is_comparing |= call.method == StartStoreComparison::METHOD;
-        while self.tasks.try_join_next().is_some() {}
-        if self.tasks.len() >= MAX_CONTROL_REQUESTS_IN_FLIGHT {
-            return Err(ServiceError::unavailable(format!(
-                "the connection has {MAX_CONTROL_REQUESTS_IN_FLIGHT} control requests in flight"
-            )));
-        }
         let (server, sender) = (cell.server.clone(), sender.clone());
         let answer = answer_control_request(server, cell.id.index, sender, request_id, call);
         self.tasks.spawn_local(answer);
-        Ok(())
     }
 }
 

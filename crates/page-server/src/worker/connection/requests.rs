@@ -11,7 +11,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use surgepage_protocol::DecodeError;
-use surgepage_protocol::frame::Frame;
+use surgepage_protocol::frame::{Frame, FrameKind};
 use surgepage_transport::{Connection, TransportError};
 use surgepage_worker::ClientId;
 use tokio::time::timeout;
@@ -137,10 +137,13 @@ impl RequestReader {
         while let Some(frame) = next_frame {
             let arrival_time = std::mem::replace(&mut arrival_time, now);
             let result = calls.check_store_access(cell, &frame).and_then(|()| {
-                let Some(call) = worker.handle_request(arrival_time, client, &frame) else {
-                    return Ok(());
-                };
-                calls.start_call(cell, &connection.sender, frame.request_id, *call)
+                if frame.kind == FrameKind::Control {
+                    calls.check_call_limit(worker.count_waiting_queries(client))?;
+                }
+                if let Some(call) = worker.handle_request(arrival_time, client, &frame) {
+                    calls.start_call(cell, &connection.sender, frame.request_id, *call);
+                }
+                Ok(())
             });
             if let Err(error) = result {
                 worker.refuse_request(client, frame.request_id, &error);

@@ -3,7 +3,7 @@
 use surgepage_protocol::Epoch;
 use surgepage_protocol::control::ControlRequest;
 use surgepage_protocol::control::node::PeerKind;
-use surgepage_protocol::control::page_server::{ListPages, WatchLoad, WorkerLoad};
+use surgepage_protocol::control::page_server::{GetFileSize, ListPages, WatchLoad, WorkerLoad};
 use surgepage_protocol::shard::ShardId;
 
 use super::*;
@@ -89,6 +89,33 @@ async fn large_requests_of_many_connections_do_not_pass_the_limit_on_waiting_pag
         let is_refused = connection.reader.read_frame().await.unwrap().request_id == 1;
         assert_eq!(is_refused, index == 129, "connection {index}");
         connections.push(connection);
+    }
+}
+
+#[tokio::test]
+async fn file_size_calls_that_wait_count_towards_the_limit_on_control_requests() {
+    const MAX_CALL_COUNT: u64 = 256;
+    let scenario = Scenario::start_with(1, LONG_HISTORY, |config| {
+        config.position_wait_timeout = TIMEOUT;
+    })
+    .await;
+    let mut connection = scenario.connect_to_worker().await;
+    let (page_id, mut position) = (PageId::new(1, 0), scenario.history.end);
+    let batch = encode_write(page_id, 0, b"x");
+    // The second pass shows that answered calls no longer count.
+    for _ in 0..2 {
+        position = position + batch.len() as u64;
+        let shard_map_version = scenario.client.get_shard_map().await.unwrap().version;
+        let call =
+            GetFileSize { file: page_id.file, position, epoch: ANY_EPOCH, shard_map_version };
+        (0..=MAX_CALL_COUNT).for_each(|id| connection.sender.send(|output| call.encode(output, id)));
+        let frame = connection.reader.read_frame().await.unwrap();
+        assert_eq!((frame.request_id, frame.kind), (MAX_CALL_COUNT, FrameKind::Error));
+        assert!(matches!(frame.parse_json().unwrap(), ServiceError::Unavailable { .. }));
+        scenario.writer.append(batch.clone()).await.unwrap();
+        for _ in 0..MAX_CALL_COUNT {
+            assert!(connection.reader.read_frame().await.unwrap().request_id < MAX_CALL_COUNT);
+        }
     }
 }
 
