@@ -243,6 +243,12 @@ impl Store {
         self.reads.run_step(&mut self.pages, &mut self.replay, reply)
     }
 
+    /// Returns whether [`Self::run_read_step`] would continue a read, and not only a replay.
+    #[inline]
+    pub fn has_runnable_reads(&self) -> bool {
+        self.reads.has_runnable_reads(&self.replay)
+    }
+
     /// Makes the reads of `page_ids` that follow cheaper. Only the first 32 pages count.
     pub fn prefetch_reads(&self, page_ids: impl IntoIterator<Item = PageId>) {
         read::prefetch_reads(&self.pages, page_ids);

@@ -122,3 +122,7 @@ The two builds were not alternated, so the difference between them may be the ma
 **What stands in the way.** The worker has two states. In the good one, its p99 is 50 ms and it answers over 200,000. A profile there has 42 to 47% in the kernel, 12 to 14% in AES-GCM and 11 to 13% in copies, and it receives one segment for five to nine reads.
 In the bad one, its p99 is 400 to 700 ms, so some clients wait far longer than the 100 ms after which a queue refuses. A mild overload that lasts leads there: in all three such runs, on both processors, the rate fell phase after phase to
 half or two thirds of the peak. The likely cause is that refusals shrink some clients' windows until they send lone reads again. The bad state was not profiled, and nothing was changed for it.
+
+## The bad state, profiled
+
+The question for a 32-core machine: where does the time of a core go that is offered 1.5 to 10 times its peak, when the load generator has cores to spare?

@@ -168,6 +168,12 @@ impl Reads {
         }
     }
 
+    #[inline]
+    pub fn has_runnable_reads(&self, replay: &Replay) -> bool {
+        !self.runnable_ids.is_empty()
+            || (self.released_count < MAX_RELEASED_READ_COUNT && !replay.released_reads.is_empty())
+    }
+
     /// Does one step of a read, or of a replay that one waits for. Returns whether there was one.
     pub fn run_step(
         &mut self,

@@ -54,6 +54,11 @@ const MAX_RELEASED_REQUESTS: usize = 1024;
 /// About as many single reads as one quantum serves.
 const MAX_PREFETCHED_PAGES: usize = 16;
 
+/// How long each read that a turn leaves unanswered may delay the next turn, and all of them together.
+/// Otherwise turns start reads faster than they finish, until the windows allow two pages for a send.
+const CONTINUATION_TIME_PER_READ: Duration = Duration::from_micros(25);
+const MAX_CONTINUATION_TIME: Duration = Duration::from_micros(400);
+
 pub(crate) struct ReadQueue {
     pub clients: ClientTable,
     pub internal: InternalReads,
@@ -62,6 +67,8 @@ pub(crate) struct ReadQueue {
     encoder: ReplyEncoder,
     /// How many of the next pages to start have been prefetched.
     prefetched_count: usize,
+    /// Until then, no turn starts while a started read can continue.
+    continuation_end: Instant,
 }
 
 impl ReadQueue {
@@ -73,6 +80,7 @@ impl ReadQueue {
             waiting: WaitingRequests::default(),
             encoder: ReplyEncoder::new(format),
             prefetched_count: 0,
+            continuation_end: now,
         }
     }
 
@@ -274,6 +282,9 @@ impl ReadQueue {
             }
         }
         self.clients.flush_replies();
+        if now < self.continuation_end && state.store.has_runnable_reads() {
+            return true;
+        }
         self.prefetch_next_pages(&state.store);
         self.serve_next_client(state, now) || has_continued
     }
@@ -303,6 +314,7 @@ impl ReadQueue {
             now,
         };
         let connection = self.clients.get_client(client).expect("the client has the turn");
+        let initial_loading_count = self.encoder.count_loading_reads();
         let max_started_count = connection.started_page_count + max_page_count;
         for _ in 0..connection.get_turn_pages(max_page_count) {
             let connection = self.clients.get_client_mut(client).expect("the client has the turn");
@@ -351,6 +363,12 @@ impl ReadQueue {
         }
         self.clients.flush_replies();
         self.clients.finish_turn(client, max_page_count > 0);
+        let unanswered_count = self.encoder.count_loading_reads() - initial_loading_count;
+        if unanswered_count > 0 {
+            let duration = CONTINUATION_TIME_PER_READ * unanswered_count as u32;
+            self.continuation_end =
+                (self.continuation_end.max(now) + duration).min(now + MAX_CONTINUATION_TIME);
+        }
         true
     }
 }
