@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -48,6 +48,10 @@ const DEFERRED_TARGET_LATENCY: Duration = Duration::from_micros(500);
 const DEFERRED_PAUSE_FACTOR: u32 = 64;
 const MAX_DEFERRED_PAUSE: Duration = Duration::from_millis(500);
 
+/// A few deferred reads, such as those of a stall, get the shorter pause with which all of them
+/// meet their deadline, if that is at least this long.
+const MIN_DEADLINE_PAUSE: Duration = Duration::from_millis(2);
+
 /// The limit on one client's reads of the shards that have the same first copy.
 pub(crate) struct OverloadWindow {
     is_active: AtomicBool,
@@ -55,6 +59,16 @@ pub(crate) struct OverloadWindow {
     state: Mutex<WindowState>,
     /// When the next deferred read may start. The deferred read in flight holds the lock.
     next_deferred_time: tokio::sync::Mutex<Instant>,
+    deferred_count: AtomicU32,
+}
+
+/// Counts a deferred read until it is dropped.
+struct DeferredEntry<'a>(&'a AtomicU32);
+
+impl Drop for DeferredEntry<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 struct WindowState {
@@ -125,6 +139,7 @@ impl OverloadWindow {
             slots: Semaphore::new(state.size),
             state: state.into(),
             next_deferred_time: now.into(),
+            deferred_count: 0.into(),
         }
     }
 
@@ -156,7 +171,7 @@ impl OverloadWindow {
         let acquire = async {
             match self.acquire_queued_slot(max_delay).await {
                 Some(permit) => permit,
-                None => self.acquire_deferred_slot().await,
+                None => self.acquire_deferred_slot(deadline - max_delay).await,
             }
         };
         match timeout_at(deadline - max_delay, acquire).await {
@@ -196,9 +211,17 @@ impl OverloadWindow {
         }
     }
 
-    async fn acquire_deferred_slot(&self) -> WindowPermit<'_> {
+    async fn acquire_deferred_slot(&self, deadline: Instant) -> WindowPermit<'_> {
+        self.deferred_count.fetch_add(1, Relaxed);
+        let _entry = DeferredEntry(&self.deferred_count);
         let mut next_time = self.next_deferred_time.lock().await;
-        if *next_time > Instant::now() {
+        let now = Instant::now();
+        // Half of the time is left for the replies.
+        let pause = (deadline - now) / (2 * self.deferred_count.load(Relaxed));
+        if pause >= MIN_DEADLINE_PAUSE {
+            *next_time = (now + pause).min(*next_time);
+        }
+        if *next_time > now {
             sleep_until(*next_time).await;
         }
         let mut permit = self.acquire_slot().await;

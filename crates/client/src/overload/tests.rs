@@ -104,3 +104,11 @@ async fn reads_that_wait_for_a_hot_page_do_not_hold_up_other_reads() {
     let results = join_all((0..2000).map(read_page)).await;
     assert_eq!(results.iter().flatten().count(), results.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn stall_of_the_worker_fails_no_read_that_fits_the_timeout() {
+    let (worker, start_time) = (MockWorker::new(), Instant::now());
+    worker.idle_time.set(start_time + Duration::from_secs(2));
+    let reads = (0..1000).map(|index| worker.read_page(start_time + 5 * SERVICE_TIME * index));
+    assert_eq!(join_all(reads).await.iter().flatten().count(), 1000);
+}
