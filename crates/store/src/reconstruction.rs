@@ -5,13 +5,13 @@
 
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 
-use crate::catalog::{ActivePage, Catalog, Ordinal, Version};
+use crate::catalog::{ActivePage, CacheHandle, Catalog, Ordinal, Version};
 use crate::checksum::verify_content_checksum;
 use crate::location::{Content, Run};
 use crate::pages::Pages;
 use crate::prefetch::prefetch_ahead;
 use crate::record::{Record, get_first_position, iter_records, split_records};
-use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, StoreFile, decompress_image};
+use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, POOLED_RECORD_BYTES, StoreFile, decompress_image};
 
 /// A read waits for replay instead of loading more pending runs than this.
 pub(crate) const MAX_RUNS_PER_READ: usize = 8;
@@ -45,6 +45,8 @@ pub(crate) struct Plan {
     pub target: Position,
     /// Whether each load gets its own disk request, so that no other page's sector can fail it.
     pub isolates_loads: bool,
+    /// The frame of the cached state, if that may not be the page's newest.
+    pub cache_handle: Option<CacheHandle>,
     /// The position of the state to start from.
     start: Position,
     /// That state, or `None` if it is the cached one.
@@ -79,6 +81,7 @@ impl Plan {
             ordinal,
             target,
             isolates_loads: false,
+            cache_handle: None,
             start: cached_position.unwrap_or(base.position),
             base: cached_position.is_none().then_some(base.content),
             run_indexes: [0; 2],
@@ -202,8 +205,9 @@ impl Reconstruction {
             is_alone: plan.isolates_loads,
         };
         if plan.base.is_none() {
-            let image =
-                cache.use_page(catalog.table.get_cache_handle(plan.ordinal), &catalog.arena);
+            let handle =
+                plan.cache_handle.unwrap_or_else(|| catalog.table.get_cache_handle(plan.ordinal));
+            let image = cache.use_page(handle, &catalog.arena);
             state.data = PageData::Loaded(storage.io.copy_to_buffer(image));
         } else if let Some(base) = plan.base
             && let Some(address) = base.get_address()
@@ -262,6 +266,12 @@ impl Reconstruction {
     #[inline]
     pub fn get_record_bytes(&self) -> usize {
         self.records.capacity()
+    }
+
+    /// Returns whether it has had to load or copy more records than most reconstructions.
+    #[inline]
+    pub fn has_many_records(&self) -> bool {
+        self.get_record_bytes() > POOLED_RECORD_BYTES
     }
 
     #[inline]

@@ -2,6 +2,13 @@
 //!
 //! A full cache admits a page only on its second miss within a while, so scans and pages that are
 //! used once leave the cache as it is.
+//!
+//! The page table names the frame of a page's newest state. Records cannot be undone, so a page that
+//! is read at earlier positions also gets frames for older states, which leave with the newest.
+//! See `journal/design/store/older-cached-states.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use surgepage_format::{PAGE_SIZE, Page, Position};
 
@@ -17,6 +24,10 @@ const MAX_USE_COUNT: u8 = 3;
 /// The most frames that one eviction examines.
 const MAX_SWEEP_FRAMES: usize = 256;
 
+/// Older states take a quarter of the frames, within this range.
+const MIN_OLDER_STATE_COUNT: usize = 64;
+const MAX_OLDER_STATE_COUNT: usize = 512;
+
 const NO_PAGE: Ordinal = Ordinal::MAX;
 
 #[derive(Clone, Copy)]
@@ -25,11 +36,25 @@ struct Frame {
     position: Position,
     ordinal: Ordinal,
     use_count: u8,
+    kind: FrameKind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FrameKind {
+    /// The page has no other cached state.
+    Only,
+    /// The page may have older ones.
+    Newest,
+    Older,
 }
 
 impl Frame {
-    const EMPTY: Self = Self { position: Position(0), ordinal: NO_PAGE, use_count: 0 };
+    const EMPTY: Self =
+        Self { position: Position(0), ordinal: NO_PAGE, use_count: 0, kind: FrameKind::Only };
 }
+
+/// A page, and the position of one of its states.
+type StateKey = (Ordinal, Position);
 
 #[derive(Default)]
 pub(crate) struct PageCache {
@@ -37,6 +62,10 @@ pub(crate) struct PageCache {
     frames: Vec<Frame>,
     clock_hand: usize,
     miss_count: u32,
+    /// The frame of each older state, and the position up to which the page is known to be the same.
+    older_states: BTreeMap<StateKey, (usize, Position)>,
+    /// Their keys in the order of admission, including some that have been removed.
+    older_keys: VecDeque<StateKey>,
 }
 
 impl PageCache {
@@ -52,6 +81,25 @@ impl PageCache {
     #[inline]
     pub fn get_position(&self, handle: CacheHandle) -> Option<Position> {
         Some(self.frames[handle.get_frame_index()?].position)
+    }
+
+    /// Returns the frame from which a read at `target` should start, and the position up to which
+    /// that state is known to hold. The position is after `target` if every cached state is too new.
+    #[inline]
+    pub fn find_state(
+        &self,
+        handle: CacheHandle,
+        target: Position,
+    ) -> Option<(CacheHandle, Position)> {
+        let Frame { position, ordinal, kind, .. } = self.frames[handle.get_frame_index()?];
+        if position > target
+            && kind == FrameKind::Newest
+            && let Some((_, &(index, end))) =
+                self.older_states.range((ordinal, Position(0))..=(ordinal, target)).next_back()
+        {
+            return Some((CacheHandle(index as u32), end.min(target)));
+        }
+        Some((handle, position))
     }
 
     /// Returns the state of a cached page, and counts the use.
@@ -94,7 +142,44 @@ impl PageCache {
         arena.memory[self.get_frame_offset(index)..][..PAGE_SIZE].copy_from_slice(page);
     }
 
-    /// Removes the cached state of a page if it precedes `position`.
+    /// Caches the state that a page has at all `positions`, if its newest cached state is later.
+    pub fn offer_older_state(
+        &mut self,
+        ordinal: Ordinal,
+        (positions, page): (RangeInclusive<Position>, &Page),
+        table: &mut PageTable,
+        arena: &mut Arena,
+    ) {
+        let (key, end) = ((ordinal, *positions.start()), *positions.end());
+        let handle = table.get_cache_handle(ordinal);
+        let Some(newest_index) =
+            handle.get_frame_index().filter(|index| self.frames[*index].position > end)
+        else {
+            return;
+        };
+        if let Some((_, known_end)) = self.older_states.get_mut(&key) {
+            *known_end = end.max(*known_end);
+            return;
+        }
+        let max_count = (self.frames.len() / 4).clamp(MIN_OLDER_STATE_COUNT, MAX_OLDER_STATE_COUNT);
+        let is_full = self.older_keys.len() >= max_count;
+        let replaced_state = (self.older_keys.pop_front_if(|_| is_full))
+            .and_then(|key| self.older_states.remove(&key));
+        let index = (replaced_state.map(|(index, _)| index))
+            .or_else(|| self.add_frame(arena))
+            .unwrap_or_else(|| self.evict_frame(table));
+        if index == newest_index {
+            return;
+        }
+        self.frames[newest_index].kind = FrameKind::Newest;
+        self.frames[index] =
+            Frame { position: key.1, ordinal, use_count: 0, kind: FrameKind::Older };
+        self.older_states.insert(key, (index, end));
+        self.older_keys.push_back(key);
+        arena.memory[self.get_frame_offset(index)..][..PAGE_SIZE].copy_from_slice(page);
+    }
+
+    /// Removes the cached states of a page that precede `position`.
     #[inline]
     pub fn remove_older_page(
         &mut self,
@@ -102,10 +187,11 @@ impl PageCache {
         position: Position,
         table: &mut PageTable,
     ) {
-        if let Some(index) = table.get_cache_handle(ordinal).get_frame_index()
-            && self.frames[index].position < position
-        {
+        let Some(index) = table.get_cache_handle(ordinal).get_frame_index() else { return };
+        if self.frames[index].position < position {
             self.clear_frame(index, table);
+        } else if self.frames[index].kind == FrameKind::Newest {
+            self.remove_older_states(ordinal, position);
         }
     }
 
@@ -133,14 +219,8 @@ impl PageCache {
         if admission == Admission::Never {
             return None;
         }
-        if self.frames.len() == self.slabs.len() * FRAMES_PER_SLAB
-            && arena.get_used_count() < arena.max_used_count
-        {
-            self.slabs.push(arena.take_slab());
-        }
-        let index = if self.frames.len() < self.slabs.len() * FRAMES_PER_SLAB {
-            self.frames.push(Frame::EMPTY);
-            self.frames.len() - 1
+        let index = if let Some(index) = self.add_frame(arena) {
+            index
         } else if !self.frames.is_empty()
             && (self.record_miss(ordinal, table) || admission == Admission::Always)
         {
@@ -150,6 +230,19 @@ impl PageCache {
         };
         self.frames[index].ordinal = ordinal;
         table.set_cache_handle(ordinal, CacheHandle(index as u32));
+        Some(index)
+    }
+
+    /// Returns the index of a new frame, unless the cache is full.
+    fn add_frame(&mut self, arena: &mut Arena) -> Option<usize> {
+        let index = self.frames.len();
+        if index == self.slabs.len() * FRAMES_PER_SLAB {
+            if arena.get_used_count() >= arena.max_used_count {
+                return None;
+            }
+            self.slabs.push(arena.take_slab());
+        }
+        self.frames.push(Frame::EMPTY);
         Some(index)
     }
 
@@ -176,9 +269,23 @@ impl PageCache {
     }
 
     fn clear_frame(&mut self, index: usize, table: &mut PageTable) {
-        let ordinal = std::mem::replace(&mut self.frames[index], Frame::EMPTY).ordinal;
-        if ordinal != NO_PAGE {
+        let Frame { position, ordinal, kind, .. } =
+            std::mem::replace(&mut self.frames[index], Frame::EMPTY);
+        if kind == FrameKind::Older {
+            self.older_states.remove(&(ordinal, position));
+        } else if ordinal != NO_PAGE {
             table.set_cache_handle(ordinal, CacheHandle::UNCACHED);
+        }
+        if kind == FrameKind::Newest {
+            self.remove_older_states(ordinal, Position::MAX);
+        }
+    }
+
+    /// Empties the frames of the page's older states that precede `position`.
+    fn remove_older_states(&mut self, ordinal: Ordinal, position: Position) {
+        let keys = (ordinal, Position(0))..(ordinal, position);
+        for (_, (index, _)) in self.older_states.extract_if(keys, |_, _| true) {
+            self.frames[index] = Frame::EMPTY;
         }
     }
 

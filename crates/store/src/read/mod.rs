@@ -7,6 +7,7 @@ mod request;
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
+use hashbrown::hash_map::{Entry, HashMap};
 use slotmap::SlotMap;
 use surgepage_format::{PAGE_SIZE, PageId, Position};
 use surgepage_protocol::planted_bug::PlantedBug;
@@ -16,7 +17,7 @@ pub(crate) use self::interval::find_previous_interval_end;
 pub(crate) use self::request::OpenRead;
 pub use self::request::{ReadKind, ReadReply, ReadRequest, WaitCause};
 use crate::ReadError;
-use crate::catalog::{Ordinal, PageChange};
+use crate::catalog::{Catalog, Ordinal, PageChange};
 use crate::location::{Content, ImageAddress};
 use crate::memory::Admission;
 use crate::pages::Pages;
@@ -26,7 +27,7 @@ use crate::reconstruction::{
     LoadFailure, LoadedData, MAX_RETRY_COUNT, MAX_RUNS_PER_READ, PageData, Plan, Reconstruction,
 };
 use crate::replay::Replay;
-use crate::storage::{IoPriority, Load, LoadOwner, POOLED_RECORD_BYTES, ReadId, StoreFile};
+use crate::storage::{IoPriority, Load, LoadOwner, ReadId, StoreFile};
 
 /// While running reads hold more records than this, a read of a page with records waits.
 const MAX_RECORD_BYTES: usize = 2 << 20;
@@ -40,7 +41,10 @@ pub(crate) struct Reads {
     /// How many of them have waited for [`WaitCause::Chain`].
     released_count: usize,
     runnable_ids: VecDeque<ReadId>,
-    /// The reads that wait for others to free their records.
+    /// For each page and position that a client's read of many records is reconstructing, that read
+    /// and the reads that wait for its result to be cached.
+    shared_reads: HashMap<(PageId, Position), (ReadId, Vec<OpenRead>)>,
+    /// The reads that wait for others to free their records, after those whose shared read has ended.
     deferred_reads: VecDeque<OpenRead>,
     /// The reads that start again, because their data failed to load.
     failed_reads: Vec<OpenRead>,
@@ -103,7 +107,9 @@ impl Reads {
         pages.apply_truncations(ordinal);
         let handle = pages.catalog.table.get_cache_handle(ordinal);
         let uses_cache = matches!(kind, ReadKind::Client | ReadKind::Background);
-        let mut cached_position = pages.cache.get_position(handle).filter(|_| uses_cache);
+        let cached_state = pages.cache.find_state(handle, position).filter(|_| uses_cache);
+        let handle = cached_state.map_or(handle, |(handle, _)| handle);
+        let mut cached_position = cached_state.map(|(_, position)| position);
         if PlantedBug::ServeNewerCachedPage.is_active() {
             cached_position = cached_position.min(Some(position));
         }
@@ -121,10 +127,22 @@ impl Reads {
             );
         };
         if plan.is_cache_hit() {
-            let last_change = round_last_change(pages, &read, cached_position.unwrap_or(position));
+            let state_position = pages.cache.get_position(handle).unwrap_or(position);
+            let last_change = round_last_change(pages, &read, state_position);
             let page = pages.cache.use_page(handle, &pages.catalog.arena);
             return reply(ReadReply { last_change, ..read.build_reply(Ok(Some(page))) });
         }
+        let is_client = kind == ReadKind::Client;
+        // A read waits only once, because the cache may refuse the result.
+        if is_client
+            && read.wait_cause.is_none()
+            && plan.needs_records()
+            && let Some((_, waiting_reads)) = self.shared_reads.get_mut(&(page_id, position))
+        {
+            pages.retain_position(position);
+            return waiting_reads.push(read);
+        }
+        plan.cache_handle = Some(handle);
         plan.isolates_loads = read.failure_count > 0;
         if read.lasting_failure.is_some() {
             plan.skip_base();
@@ -149,7 +167,6 @@ impl Reads {
                 self.deferred_reads.push_back(read)
             };
         }
-        let is_client = kind == ReadKind::Client;
         let priority = if is_client { IoPriority::Foreground } else { IoPriority::Background };
         let earlier_run_count = pages.counters.runs_read;
         let read_id = self.running_reads.insert_with_key(|read_id| {
@@ -158,6 +175,9 @@ impl Reads {
         let (read, state) = &mut self.running_reads[read_id];
         self.record_bytes += state.get_record_bytes();
         self.released_count += usize::from(read.wait_cause == Some(WaitCause::Chain));
+        if is_client && state.has_many_records() {
+            self.shared_reads.entry((page_id, position)).or_insert((read_id, Vec::new()));
+        }
         if !state.is_waiting_for_disk() {
             return self.continue_read(pages, read_id, reply);
         }
@@ -170,8 +190,10 @@ impl Reads {
 
     #[inline]
     pub fn has_runnable_reads(&self, replay: &Replay) -> bool {
+        let has_resumable_read = !replay.released_reads.is_empty()
+            || (!self.deferred_reads.is_empty() && self.record_bytes <= MAX_RECORD_BYTES);
         !self.runnable_ids.is_empty()
-            || (self.released_count < MAX_RELEASED_READ_COUNT && !replay.released_reads.is_empty())
+            || (has_resumable_read && self.released_count < MAX_RELEASED_READ_COUNT)
     }
 
     /// Does one step of a read, or of a replay that one waits for. Returns whether there was one.
@@ -244,6 +266,9 @@ impl Reads {
             self.running_reads.remove(read_id).expect("the read is running");
         self.record_bytes -= state.get_record_bytes();
         self.released_count -= usize::from(read.wait_cause == Some(WaitCause::Chain));
+        if state.has_many_records() {
+            self.release_waiting_reads(read_id, &read);
+        }
         let lacks_base = matches!(state.data, PageData::Unloaded(Content::DAMAGED));
         let failure = read.lasting_failure.filter(|_| lacks_base).or(state.load_failure);
         if let Some(failure) = failure {
@@ -266,13 +291,25 @@ impl Reads {
         }
         send_reply(pages, read, state, reply);
     }
+
+    /// Lets the reads that wait for the finished `read` start again.
+    fn release_waiting_reads(&mut self, read_id: ReadId, read: &OpenRead) {
+        let key = (read.request.page_id, read.request.position);
+        if let Entry::Occupied(entry) = self.shared_reads.entry(key)
+            && entry.get().0 == read_id
+        {
+            let wait_cause = read.wait_cause.or(Some(WaitCause::Chain));
+            for waiting_read in entry.remove().1 {
+                self.deferred_reads.push_front(OpenRead { wait_cause, ..waiting_read });
+            }
+        }
+    }
 }
 
 /// Does one step of a read's redo.
 #[inline]
 fn apply_records(pages: &mut Pages, page_id: PageId, state: &mut Reconstruction) {
-    let has_many_records = state.get_record_bytes() > POOLED_RECORD_BYTES;
-    let missing_version = has_many_records
+    let missing_version = (state.has_many_records())
         .then(|| long_history::find_missing_version(pages, page_id, state.position))
         .flatten();
     let end = missing_version.map_or(Position::MAX, |(_, position)| position);
@@ -343,6 +380,10 @@ fn send_reply(
         let cached_position =
             if state.position == Position(0) { pages.horizon } else { state.position };
         pages.offer_to_cache(ordinal, (cached_position, page), admission);
+        if kind == ReadKind::Client && state.has_many_records() {
+            let Catalog { table, arena, .. } = &mut pages.catalog;
+            pages.cache.offer_older_state(ordinal, (cached_position..=position, page), table, arena);
+        }
     }
     let previous_interval_end = (kind == ReadKind::History && interval.is_none())
         .then(|| find_previous_interval_end(pages, page_id, position))

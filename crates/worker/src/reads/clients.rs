@@ -86,7 +86,8 @@ impl ClientState {
     /// Returns whether the client is known to read its replies.
     fn is_reading(&self) -> bool {
         self.class == ClientClass::Established
-            && self.sink.get_queued_bytes() == 0
+            // Refusals may be queued, but no page.
+            && self.sink.get_queued_bytes() < PAGE_SIZE
             && self.sink.get_send_window() == usize::MAX
     }
 

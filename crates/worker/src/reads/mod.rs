@@ -56,8 +56,8 @@ const MAX_PREFETCHED_PAGES: usize = 16;
 
 /// How long each read that a turn leaves unanswered may delay the next turn, and all of them together.
 /// Otherwise turns start reads faster than they finish, until the windows allow two pages for a send.
-const CONTINUATION_TIME_PER_READ: Duration = Duration::from_micros(25);
-const MAX_CONTINUATION_TIME: Duration = Duration::from_micros(400);
+const CONTINUATION_TIME_PER_READ: Duration = Duration::from_micros(60);
+const MAX_CONTINUATION_TIME: Duration = Duration::from_millis(1);
 
 pub(crate) struct ReadQueue {
     pub clients: ClientTable,
