@@ -49,6 +49,10 @@ impl Replies {
         self.checked_count += 1;
         let expected = log.get_page(page_id, position);
         assert!(actual == expected, "wrong page for {:?}", reply.request);
+        if reply.request.kind == ReadKind::Client && reply.last_change != position {
+            let earlier_page = log.get_page(page_id, reply.last_change);
+            assert!(actual == earlier_page, "wrong last_change for {:?}", reply.request);
+        }
     }
 }
 

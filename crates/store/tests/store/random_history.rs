@@ -34,6 +34,8 @@ struct RandomRun {
     phase: Phase,
     /// Whether disk reads fail, which can damage pages.
     has_read_errors: bool,
+    /// The pages and positions of earlier reads, if the run repeats them.
+    earlier_reads: Option<Vec<(PageId, Position)>>,
     block_count: u32,
     /// The pages that each loading shard still needs.
     missing_pages: BTreeMap<ShardId, Vec<PageId>>,
@@ -49,6 +51,7 @@ impl RandomRun {
             harness,
             phase: Phase::default(),
             has_read_errors: seed % 5 == 4,
+            earlier_reads: None,
             block_count: block_counts[(seed % 4) as usize],
             missing_pages: BTreeMap::new(),
             missing_intervals: BTreeMap::new(),
@@ -269,7 +272,7 @@ impl RandomRun {
             250..350 => harness.ingest_frame(1000),
             350..380 => harness.start_read(page_id, position, ReadKind::Scrub),
             380..400 => harness.start_read(page_id, position, ReadKind::History),
-            400..500 => harness.start_read(page_id, position, ReadKind::Client),
+            400..500 => self.start_client_reads(page_id, position),
             500..900 => _ = harness.run_read_step(),
             900..1000 => _ = harness.store.run_urgent_step(),
             1000..1200 => _ = harness.store.run_maintenance_step(),
@@ -280,6 +283,21 @@ impl RandomRun {
             _ => (0..4).for_each(|_| _ = harness.complete_request()),
         }
         self.check_errors();
+    }
+
+    /// Starts a read, and perhaps some at and just before the positions of recent ones.
+    fn start_client_reads(&mut self, page_id: PageId, position: Position) {
+        let harness = &mut self.harness;
+        harness.start_read(page_id, position, ReadKind::Client);
+        let Some(reads) = &mut self.earlier_reads else { return };
+        reads.push((page_id, position));
+        let (page_id, position) = reads[harness.random.usize(reads.len().saturating_sub(8)..reads.len())];
+        for distance in [0, 0, 5000, 5000, harness.random.u64(..10_000)] {
+            let position = Position(position.0.saturating_sub(distance));
+            if position <= harness.store.get_positions().received {
+                harness.start_read(page_id, position, ReadKind::Client);
+            }
+        }
     }
 
     fn check_errors(&mut self) {
@@ -377,6 +395,13 @@ fn random_histories_with_read_errors_damage_no_page() {
         let mut run = RandomRun::new(seed, [20, 100, 300, 1000]);
         (run.has_read_errors, run.harness.is_read_failure_silent) = (true, false);
         check_run(run);
+    });
+}
+
+#[test]
+fn random_histories_with_repeated_reads_match_the_model() {
+    run_seeds(|seed| {
+        check_run(RandomRun { earlier_reads: Some(Vec::new()), ..RandomRun::new(seed, [4, 8, 20, 300]) })
     });
 }
 

@@ -36,6 +36,31 @@ fn readers_share_the_replay_of_a_long_chain_and_old_positions_stay_cheap() {
 }
 
 #[test]
+fn reads_of_a_hot_page_at_one_earlier_position_share_one_reconstruction() {
+    let mut harness = Harness::new(1, 64 << 20);
+    (0..5000).for_each(|_| harness.append_insert(PAGE));
+    harness.apply_everything();
+    assert_eq!(harness.read_page(PAGE, harness.log.end), Ok(()));
+    let end = harness.log.end;
+    // Returns the redo and the disk reads of `read_count` concurrent reads at each of 48 positions.
+    let mut measure_reads = |read_count: usize| {
+        let earlier_nanos = harness.store.get_counters().read_cost_nanos;
+        let earlier_count = harness.read_request_count;
+        for index in (0..48).rev() {
+            let position = Position(end.0 * index / 48);
+            (0..read_count).for_each(|_| harness.start_read(PAGE, position, ReadKind::Client));
+            harness.run_until_idle(Position(0));
+        }
+        let cost_nanos = harness.store.get_counters().read_cost_nanos - earlier_nanos;
+        (cost_nanos, harness.read_request_count - earlier_count)
+    };
+    let (cost_nanos, _) = measure_reads(16);
+    assert!((1..48 * 500_000).contains(&cost_nanos), "the reads have cost {cost_nanos} ns");
+    assert_eq!(measure_reads(1), (0, 0));
+    assert_eq!(harness.replies.errors, []);
+}
+
+#[test]
 fn urgent_replay_takes_the_longest_chain_first_and_only_long_chains_are_overdue() {
     let mut harness = Harness::new(12, 64 << 20);
     let mut append_chain = |block, record_count| {

@@ -6,6 +6,8 @@
 
 mod activity;
 mod clients;
+#[cfg(test)]
+mod continuation_tests;
 mod internal;
 mod metadata;
 mod replies;

@@ -12,7 +12,7 @@ use crate::ReplySink;
 
 const TICK: Duration = Duration::from_micros(1);
 
-struct UnusedSink;
+pub(super) struct UnusedSink;
 
 impl ReplySink for UnusedSink {
     fn send_frames(&self, _: &[u8]) {}
