@@ -11,7 +11,9 @@ use crate::location::{Content, Run};
 use crate::pages::Pages;
 use crate::prefetch::prefetch_ahead;
 use crate::record::{Record, get_first_position, iter_records, split_records};
-use crate::storage::{AlignedBuffer, IoPriority, Load, LoadOwner, POOLED_RECORD_BYTES, StoreFile, decompress_image};
+use crate::storage::{
+    AlignedBuffer, IoPriority, Load, LoadOwner, POOLED_RECORD_BYTES, StoreFile, decompress_image,
+};
 
 /// A read waits for replay instead of loading more pending runs than this.
 pub(crate) const MAX_RUNS_PER_READ: usize = 8;

@@ -382,7 +382,12 @@ fn send_reply(
         pages.offer_to_cache(ordinal, (cached_position, page), admission);
         if kind == ReadKind::Client && state.has_many_records() {
             let Catalog { table, arena, .. } = &mut pages.catalog;
-            pages.cache.offer_older_state(ordinal, (cached_position..=position, page), table, arena);
+            pages.cache.offer_older_state(
+                ordinal,
+                (cached_position..=position, page),
+                table,
+                arena,
+            );
         }
     }
     let previous_interval_end = (kind == ReadKind::History && interval.is_none())

@@ -291,7 +291,8 @@ impl RandomRun {
         harness.start_read(page_id, position, ReadKind::Client);
         let Some(reads) = &mut self.earlier_reads else { return };
         reads.push((page_id, position));
-        let (page_id, position) = reads[harness.random.usize(reads.len().saturating_sub(8)..reads.len())];
+        let (page_id, position) =
+            reads[harness.random.usize(reads.len().saturating_sub(8)..reads.len())];
         for distance in [0, 0, 5000, 5000, harness.random.u64(..10_000)] {
             let position = Position(position.0.saturating_sub(distance));
             if position <= harness.store.get_positions().received {
@@ -401,7 +402,10 @@ fn random_histories_with_read_errors_damage_no_page() {
 #[test]
 fn random_histories_with_repeated_reads_match_the_model() {
     run_seeds(|seed| {
-        check_run(RandomRun { earlier_reads: Some(Vec::new()), ..RandomRun::new(seed, [4, 8, 20, 300]) })
+        check_run(RandomRun {
+            earlier_reads: Some(Vec::new()),
+            ..RandomRun::new(seed, [4, 8, 20, 300])
+        })
     });
 }
 

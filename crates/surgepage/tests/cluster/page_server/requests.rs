@@ -108,7 +108,8 @@ async fn file_size_calls_that_wait_count_towards_the_limit_on_control_requests()
         let shard_map_version = scenario.client.get_shard_map().await.unwrap().version;
         let call =
             GetFileSize { file: page_id.file, position, epoch: ANY_EPOCH, shard_map_version };
-        (0..=MAX_CALL_COUNT).for_each(|id| connection.sender.send(|output| call.encode(output, id)));
+        (0..=MAX_CALL_COUNT)
+            .for_each(|id| connection.sender.send(|output| call.encode(output, id)));
         let frame = connection.reader.read_frame().await.unwrap();
         assert_eq!((frame.request_id, frame.kind), (MAX_CALL_COUNT, FrameKind::Error));
         assert!(matches!(frame.parse_json().unwrap(), ServiceError::Unavailable { .. }));
