@@ -53,6 +53,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Reads beside other clients' work](design/store/read-isolation.md)
 - [What a read costs between the sockets](design/store/socket-cpu.md)
 - [A loaded worker leaves requests in their sockets](design/store/batching-under-load.md)
+- [The cache keeps older states of a page](design/store/older-cached-states.md)
 - [Compiler settings and huge pages](design/store/whole-program-settings.md)
 - [Idle connections, and clients that stop reading](design/store/stalled-connections.md)
 - [A worker core that the simulator steps](design/store/worker-core.md)

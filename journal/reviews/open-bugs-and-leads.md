@@ -110,12 +110,10 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 - Seen: `append` and `get-page` of 0.2.0 succeed, although docs/upgrading.md says that its commands are refused.
 - Seen: a C transaction overflows a thread stack of 32 KiB; 64 KiB suffice.
 - Seen once: a client completed no `get_file_size` in 4 s of a partition of five replicas, without an error.
-- Seen once: on overloaded CPUs, 63 reads of `loaded_cluster_upgrades_one_node_at_a_time` were refused because they had waited in the client.
 
 ### Page servers
 
 - Seen: on a host with ten runnable threads for each core, one of three equal servers left the in-sync set for a few seconds as a slow CPU.
-- Seen: a worker let 1,000 `get_file_size` calls of one connection wait, beyond the limit of 256 (page-server/src/worker/connection/calls.rs).
 - Seen: reads failed for 10 s around wipes with 64 starved workers, and around restarts with S3 errors.
 
 ### Archive

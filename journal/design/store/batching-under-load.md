@@ -126,3 +126,51 @@ half or two thirds of the peak. The likely cause is that refusals shrink some cl
 ## The bad state, profiled
 
 The question for a 32-core machine: where does the time of a core go that is offered 1.5 to 10 times its peak, when the load generator has cores to spare?
+
+All runs have one core, 192 clients, TLS, files in memory, and 11 load threads, or 27 at ten times the peak. Rates are answered reads, in thousands a second.
+
+| 66eeb32a on a Zen 5 VM, one run each | Steal | Offered: answered |
+|---|--:|---|
+| 2,000 pages, no log | 0.7% | 160: all. 190: 177. 280: 174. 500: 181 |
+| 2,000 pages, 20 kB/s of log | 3.4% | 120: 112. 160: 86. 280: 89. 500: 122 |
+| 400,000 pages, uniform reads, 90% misses | 1.0% | 80: all. 100: 94. 140: 104. 200: 94. 400: 116 |
+
+So refusals and the clients' windows are not the cause: without log, the rate is flat. With 150 records a second, 12% of the reads of a fully cached database missed the cache.
+Throwaway counters of each turn showed the chain:
+
+1. A client's position is 100 to 400 ms old in an overload, so the cached state of a popular page is often too new. The read applies the page's whole chain, which grows for as long as the run lasts.
+2. A chain of over 80 us of nominal redo takes several steps, and each such step ended the pass over started reads. Turns then started reads faster than they finished.
+3. At half of the reply memory, windows fell to 2 pages. Up to half of all turns ran in that state. Their clients waited for hundreds of milliseconds, and were refused.
+
+| Change | Effect |
+|---|---|
+| Each read that a turn leaves unanswered may delay the next turn by 60 us, and all of them by 1 ms | With 25 and 400 us, turns with small windows fell by only half, and the rate rose from 49 to 51, at 27% steal. The present values were not timed alone. |
+| [The cache keeps older states](older-cached-states.md) | Misses fell from 7,000 to 1,000 a second, and all answered reads of an overload cost the same in its first and its last 20 s. |
+| Queued refusals no longer reduce a turn to the window | It concerned up to 3% of turns. Not timed alone. |
+
+The delay is a time, not a count of steps, because one client's costly records would otherwise stop the others for 8 ms. Pausing only the backlogs' turns was rejected on paper: lone reads would take their share.
+
+Results on a Zen 4 VM, one run each. Short steps gave a peak of 100 with cached pages and 85 with uncached ones. The host withheld much of the CPU time, so **every run is void for latency**.
+
+| Pages | Offered | Seconds | Steal | 66eeb32a | After |
+|---|--:|--:|--:|--:|--:|
+| Cached, side by side | 150 | 3 x 20 | 21% | 68, 49, 52 | 91, 88, 92 |
+| Cached | 300 | 60 | 6% | | 99 |
+| Cached | 1,000, of which the generator sent 99% | 60 | 2% | | 100 |
+| Uncached | 127, then 255 | 30 each | 11% | | 63, 74 |
+
+The cached peak was itself measured at 17% steal, so it is a lower bound. The client's p99 in the third second after each overload was 0.7 to 2.4 ms, and 11 ms at 21% steal.
+The profile of the cached overload has 59% in the kernel, where zeroing the sockets' pages takes 22%, then 10% in AES-GCM and 8% in copies.
+
+**Uncached pages missed the goal in that run, with 74% and 87%.** They did not collapse on the quieter Zen 5, and ten times their peak was not run.
+Below about 60,000 reads a second, the 32 requests that each of 192 clients may queue take over 100 ms. A worker then refuses all of a client's requests for a while, which empties its window. A limit on the window's decrease is the next thing to try.
+
+Wrong guess: that a socket which was full once keeps its client at 2 pages a turn. No turn had such a socket, even with load threads that stalled for 700 ms.
+
+Expired reads are not a cause either. A client sends none that is near its deadline, and at most 0.1% of its failed reads ended without a reply before the change; none did after it.
+A request has no deadline in the protocol, so a worker still serves what it had queued before a stall of its disk: at most 100 ms of arrivals.
+
+## The main job
+
+One profile of 66eeb32a at the full rate on 16 Zen 5 cores, without an archive, has 47% in the kernel. The largest items are copies from and to the files in memory (7.8%), their page lookups (7.8%),
+copies in user space (5.3%), `index_frame` (4.2%) and the clock (3%). No other symbol has over 2.3%, and none that 0.4.0 added is among the first 90. Nothing was changed for it.
