@@ -140,12 +140,12 @@ Throwaway counters of each turn showed the chain:
 
 1. A client's position is 100 to 400 ms old in an overload, so the cached state of a popular page is often too new. The read applies the page's whole chain, which grows for as long as the run lasts.
 2. A chain of over 80 us of nominal redo takes several steps, and each such step ended the pass over started reads. Turns then started reads faster than they finished.
-3. At half of the reply memory, windows fell to 2 pages. Up to half of all turns ran in that state. Their clients waited for hundreds of milliseconds, and were refused.
+3. At half of the reply memory, windows fell to 2 pages. Up to two thirds of all turns ran in that state. Their clients waited for hundreds of milliseconds, and were refused.
 
 | Change | Effect |
 |---|---|
 | Each read that a turn leaves unanswered may delay the next turn by 60 us, and all of them by 1 ms | With 25 and 400 us, turns with small windows fell by only half, and the rate rose from 49 to 51, at 27% steal. The present values were not timed alone. |
-| [The cache keeps older states](older-cached-states.md) | Misses fell from 7,000 to 1,000 a second, and all answered reads of an overload cost the same in its first and its last 20 s. |
+| [The cache keeps older states](older-cached-states.md) | Misses fell from 7,000 to 1,000 a second, and the rate no longer falls during an overload. |
 | Queued refusals no longer reduce a turn to the window | It concerned up to 3% of turns. Not timed alone. |
 
 The delay is a time, not a count of steps, because one client's costly records would otherwise stop the others for 8 ms. Pausing only the backlogs' turns was rejected on paper: lone reads would take their share.
@@ -173,4 +173,4 @@ A request has no deadline in the protocol, so a worker still serves what it had 
 ## The main job
 
 One profile of 66eeb32a at the full rate on 16 Zen 5 cores, without an archive, has 47% in the kernel. The largest items are copies from and to the files in memory (7.8%), their page lookups (7.8%),
-copies in user space (5.3%), `index_frame` (4.2%) and the clock (3%). No other symbol has over 2.3%, and none that 0.4.0 added is among the first 90. Nothing was changed for it.
+copies in user space (5.3%), `index_frame` (4.2%) and the clock (3%). No other symbol has over 2.3%. Nothing was changed for it, and 0.3.0 was not profiled beside it.
