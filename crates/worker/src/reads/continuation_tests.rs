@@ -31,7 +31,7 @@ fn create_store(format: Arc<dyn RecordFormat>) -> Store {
     let (mut record, mut entries, mut end) = (Vec::new(), Vec::new(), Position(0));
     let operation = Operation::Write { offset: 0, data: &[1] };
     encode_record(&mut record, PageId::new(1, 0), operation).unwrap();
-    for block in (0..CLIENT_COUNT * TURN_PAGES).flat_map(|block| [block; 200]) {
+    for block in (0..CLIENT_COUNT * TURN_PAGES).flat_map(|block| [block; 300]) {
         end = end + 1;
         let payload = &record[RECORD_HEADER_BYTES..];
         encode_record_entry(&mut entries, PageId::new(1, block), end, &[payload]);
