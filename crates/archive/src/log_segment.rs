@@ -3,7 +3,7 @@
 //! A segment's body is its `u64` start, then a `u32` length and the bytes of each batch. Only saved
 //! log is archived, and listings omit the segments of a lost log, so those of different uploaders may
 //! overlap but agree. Readers still compare them, and refuse both if they differ. Uploads run in
-//! parallel, so a crash can leave a gap. The archived log ends at the first gap, and no segment ends
+//! parallel, so a crash can leave a gap on S3. The archived log ends at the first gap, and no segment ends
 //! more than [`MAX_UPLOAD_SPAN_BYTES`] past it.
 
 use std::collections::BTreeSet;

@@ -4,63 +4,32 @@
 //! in the segment's name hides it from every reader.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use object_store::PutMode;
 use surgepage_format::Position;
 use surgepage_protocol::message::MAX_BATCH_BYTES;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+use crate::backend::{BufferPool, WriteOrder, WriteSequence};
 use crate::log_segment::{MAX_UNSTAMPED_UPLOAD_SPAN_BYTES, MAX_UPLOAD_SPAN_BYTES};
 use crate::{Archive, ArchiveError, SEGMENT_BYTES, SegmentRange, SegmentStamp, envelope};
 
-/// An uploader keeps at most this many unused buffers.
-const MAX_FREE_BUFFER_COUNT: usize = 8;
+/// An uploader without an upload in flight keeps at most this many buffers.
+const MAX_IDLE_BUFFER_COUNT: usize = 8;
+
+/// It holds a segment, unless that ends with a very large batch.
+const BUFFER_BYTES: usize = 2 * SEGMENT_BYTES as usize;
 
 /// Enough for 700 MB/s of the slowest input. More would only compete with commits for the CPUs.
-const MAX_COMPRESSIONS_IN_FLIGHT: usize = 3;
+static COMPRESSION_PERMITS: Semaphore = Semaphore::const_new(3);
 
-/// What the uploads of one uploader share.
-struct UploadResources {
-    /// The page faults of a new buffer would take longer than its contents' upload.
-    free_buffers: Mutex<Vec<Vec<u8>>>,
-    compression_permits: Semaphore,
-}
-
-impl UploadResources {
-    fn new() -> Arc<Self> {
-        let compression_permits = Semaphore::new(MAX_COMPRESSIONS_IN_FLIGHT);
-        Arc::new(Self { free_buffers: Mutex::default(), compression_permits })
-    }
-
-    /// Returns an empty buffer.
-    fn take_buffer(&self) -> Vec<u8> {
-        self.free_buffers.lock().expect("no holder of the lock panics").pop().unwrap_or_default()
-    }
-}
-
-/// A buffer that becomes free when it is dropped, which the last attempt of its upload does.
-struct PooledBuffer {
-    bytes: Vec<u8>,
-    resources: Arc<UploadResources>,
-}
-
-impl AsRef<[u8]> for PooledBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Drop for PooledBuffer {
-    fn drop(&mut self) {
-        let mut buffers = self.resources.free_buffers.lock().expect("no holder of the lock panics");
-        if buffers.len() < MAX_FREE_BUFFER_COUNT && self.bytes.capacity() > 0 {
-            self.bytes.clear();
-            buffers.push(std::mem::take(&mut self.bytes));
-        }
-    }
+fn take_empty_buffer(buffer_pool: &BufferPool) -> Vec<u8> {
+    let mut buffer = buffer_pool.take_buffer(BUFFER_BYTES);
+    buffer.clear();
+    buffer
 }
 
 /// Collects consecutive saved batches into a segment.
@@ -111,15 +80,24 @@ pub struct LogUploader {
     /// The end of each segment in flight, in log order.
     uploads: VecDeque<(Position, JoinHandle<Result<(), ArchiveError>>)>,
     write_permits: Arc<Semaphore>,
-    resources: Arc<UploadResources>,
+    write_sequence: WriteSequence,
+    buffer_pool: BufferPool,
 }
 
 impl LogUploader {
     /// Creates an uploader that continues from `archived`, a result of [`Archive::find_log_end`].
     pub fn new(archive: Archive, archived: Position) -> Self {
         let write_permits = Arc::new(Semaphore::new(archive.backend.get_max_segments_in_flight()));
-        let resources = UploadResources::new();
-        Self { archive, archived, uploads: VecDeque::new(), write_permits, resources }
+        let (write_sequence, buffer_pool) =
+            (WriteSequence::default(), BufferPool::create_enabled());
+        Self {
+            archive,
+            archived,
+            uploads: VecDeque::new(),
+            write_permits,
+            write_sequence,
+            buffer_pool,
+        }
     }
 
     /// Returns the position up to which every upload has finished.
@@ -129,7 +107,7 @@ impl LogUploader {
 
     /// Returns an empty segment that follows the last submitted one.
     pub fn start_segment(&self) -> SegmentBuilder {
-        SegmentBuilder::with_buffer(self.get_submitted_end(), self.resources.take_buffer())
+        SegmentBuilder::with_buffer(self.get_submitted_end(), take_empty_buffer(&self.buffer_pool))
     }
 
     /// Starts the upload of `segment`, once a connection is free and the oldest upload in flight is
@@ -146,9 +124,9 @@ impl LogUploader {
             let result = self.wait_for_uploads(Position::MAX).await;
             return Err(result.expect_err("only a failed upload closes the semaphore"));
         };
-        let resources = self.resources.clone();
+        let (order, buffer_pool) = (self.write_sequence.add_write(), self.buffer_pool.clone());
         let upload = async move {
-            let result = archive.write_segment(segment, PutMode::Create, resources).await;
+            let result = archive.write_segment(segment, PutMode::Create, order, buffer_pool).await;
             result.inspect_err(|_| permit.semaphore().close())
         };
         self.uploads.push_back((range.end, tokio::spawn(upload)));
@@ -159,6 +137,7 @@ impl LogUploader {
     /// more segments may follow.
     pub async fn finish(&mut self) -> Result<Position, ArchiveError> {
         self.wait_for_uploads(Position::MAX).await?;
+        self.buffer_pool.free_idle_buffers(MAX_IDLE_BUFFER_COUNT);
         Ok(self.archived)
     }
 
@@ -189,37 +168,42 @@ impl Drop for LogUploader {
 impl Archive {
     /// Replaces a damaged segment. `segment` must have its stamp, so that it gets the same name.
     pub async fn replace_segment(&self, segment: SegmentBuilder) -> Result<(), ArchiveError> {
-        self.write_segment(segment, PutMode::Overwrite, UploadResources::new()).await
+        self.write_segment(
+            segment,
+            PutMode::Overwrite,
+            WriteOrder::default(),
+            BufferPool::default(),
+        )
+        .await
     }
 
     async fn write_segment(
         &self,
-        SegmentBuilder { stamp, range, bytes }: SegmentBuilder,
+        SegmentBuilder { stamp, range, mut bytes }: SegmentBuilder,
         mode: PutMode,
-        resources: Arc<UploadResources>,
+        order: WriteOrder,
+        buffer_pool: BufferPool,
     ) -> Result<(), ArchiveError> {
         let path = range.to_path(stamp);
         let (envelope, object_path) = (self.get_envelope(&path), path.clone());
-        let mut plain = PooledBuffer { bytes, resources: resources.clone() };
         let encode_object = move || {
-            let resources = plain.resources.clone();
-            let mut compressed = PooledBuffer { bytes: resources.take_buffer(), resources };
-            let body = &plain.bytes[envelope::HEADER_BYTES..];
+            let (mut other, body) =
+                (take_empty_buffer(&buffer_pool), &bytes[envelope::HEADER_BYTES..]);
             // Release 0.2.0 does not list a stamped segment.
-            if stamp.is_some()
-                && envelope.try_append_compressed(&mut compressed.bytes, body, &object_path)
-            {
-                return compressed;
+            if stamp.is_some() && envelope.try_append_compressed(&mut other, body, &object_path) {
+                std::mem::swap(&mut bytes, &mut other);
+            } else {
+                envelope.write_header(&mut bytes, &object_path);
             }
-            envelope.write_header(&mut plain.bytes, &object_path);
-            plain
+            drop(buffer_pool.share_buffer(other));
+            buffer_pool.share_buffer(bytes)
         };
-        let permit = resources.compression_permits.acquire().await;
+        let permit = COMPRESSION_PERMITS.acquire().await;
         let object = tokio::task::spawn_blocking(encode_object).await;
         drop(permit);
-        let object = Bytes::from_owner(object.map_err(object_store::Error::from)?);
+        let object = object.map_err(object_store::Error::from)?;
         let header = object[..envelope::HEADER_BYTES].to_vec();
-        if self.backend.put(&path, object, mode).await?
+        if self.backend.put_in_order(&path, object, mode, order).await?
             || self.backend.get(&path, Some(0..header.len() as u64)).await? == header
         {
             return Ok(());

@@ -32,8 +32,9 @@ It costs 0.35 s/GB in place of 2.6 where it refuses, and adds 15 to 30% where it
 - The uploader waited for its last upload whenever less than a segment was left, and then checked the archive with about seven requests in turn. A replica keeps 64 MiB, or 0.18 s of the burst,
   in memory, so on S3 most log was read back from the disk. Now it waits for the next segment while uploads are in flight, and checks the owner and other uploaders beside them, once a second.
 - Without those pauses, `list_segments_after` would never have ended on the other replicas: it listed until it found nothing new. It now ends with the directory that it has listed.
-- A directory takes eight segments at once, since a network file system needs a round trip for each 256 KiB. A crash can then leave a gap, as it always could on S3.
-- Each batch of uploads had new buffers, and each compressed object a new one. Their page faults cost more than the copy. The uploader now keeps eight.
+- A directory takes eight segments at once, since a network file system needs a round trip for each 256 KiB. They get their names in log order, so a crash still leaves no gap there.
+  The first version let them appear in any order, as on S3, where a gap can make `log force-recover` refuse a survivor.
+- Each batch of uploads had new buffers, and each compressed object a new one. Their page faults cost more than the copy. The uploader now reuses them.
 - A dropped uploader cancels its uploads, whose buffers were otherwise unbounded while one upload after another failed and others stalled.
 - Every replica read all log again for the segments' checksums. It now combines them from those that an entry has for its batches.
 

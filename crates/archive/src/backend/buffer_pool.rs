@@ -37,6 +37,13 @@ impl BufferPool {
         index.map_or_else(|| Vec::with_capacity(capacity), |index| buffers.remove(index))
     }
 
+    /// Frees the idle buffers beyond `max_count`.
+    pub fn free_idle_buffers(&self, max_count: usize) {
+        if let Some(pool) = &self.0 {
+            pool.lock().expect("no holder of the lock panics").truncate(max_count);
+        }
+    }
+
     /// Returns the contents of `buffer`, which comes back to the pool when they are dropped.
     pub fn share_buffer(&self, buffer: Vec<u8>) -> Bytes {
         let capacity = buffer.capacity();

@@ -11,6 +11,7 @@ use object_store::path::Path as ObjectPath;
 use object_store::{ObjectMeta, PutMode};
 use rustix::fs::{Advice, Timespec, Timestamps, UTIME_NOW, fadvise};
 
+use super::WriteOrder;
 use crate::direct_write::{CHUNK_BYTES, write_direct};
 use crate::paths::{IDENTITY_PATH, TOMBSTONE_PATH};
 
@@ -86,12 +87,13 @@ fn create_subdirectory(root: &Path, directory: &Path) -> io::Result<()> {
     create_directory(directory)
 }
 
-/// Has the contract of [`super::Backend::put`].
+/// Has the contract of [`super::Backend::put_in_order`].
 pub fn write_file(
     root: &Path,
     destination: &Path,
     bytes: &[u8],
     mode: &PutMode,
+    order: WriteOrder,
 ) -> io::Result<bool> {
     if *destination != root.join(IDENTITY_PATH) {
         check_identity_file(root)?;
@@ -105,14 +107,16 @@ pub fn write_file(
     staged.as_file().sync_all()?;
     let directory = destination.parent().unwrap_or(root);
     create_subdirectory(root, directory)?;
-    let persisted = match mode {
-        PutMode::Create => staged.persist_noclobber(destination),
-        _ => staged.persist(destination),
-    };
-    let is_written = match persisted {
-        Err(failure) if failure.error.kind() == io::ErrorKind::AlreadyExists => false,
-        result => result.map(|_| true)?,
-    };
+    let is_written = order.publish_in_order(|| {
+        let persisted = match mode {
+            PutMode::Create => staged.persist_noclobber(destination),
+            _ => staged.persist(destination),
+        };
+        match persisted {
+            Err(failure) if failure.error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    })?;
     sync_ancestors(root, directory)?;
     // After an unmount since the first check, the object is in the mount point's own file system.
     check_identity_file(root).map(|()| is_written)

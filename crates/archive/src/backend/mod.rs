@@ -11,6 +11,7 @@ mod retry;
 mod s3;
 #[cfg(test)]
 mod tests;
+mod write_order;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -32,6 +33,7 @@ use surgepage_config::ArchiveConfig;
 pub use self::buffer_pool::BufferPool;
 use self::hedging::{Hedging, RequestClass};
 use self::retry::{STALL_TIMEOUT, collect_items, wait_for_reply};
+pub use self::write_order::{WriteOrder, WriteSequence};
 use crate::ArchiveError;
 use crate::paths::{
     IDENTITY_PATH, LOG_DIRECTORY, MANIFEST_DIRECTORY, OWNER_DIRECTORY, TOMBSTONE_PATH,
@@ -358,12 +360,22 @@ impl Backend {
         bytes: impl Into<Bytes>,
         mode: PutMode,
     ) -> Result<bool, ArchiveError> {
-        let bytes = bytes.into();
+        self.put_in_order(path, bytes.into(), mode, WriteOrder::default()).await
+    }
+
+    /// Like [`Self::put`]. In a directory, the object appears only after those before `order`.
+    pub async fn put_in_order(
+        &self,
+        path: &Path,
+        bytes: Bytes,
+        mode: PutMode,
+        order: WriteOrder,
+    ) -> Result<bool, ArchiveError> {
         self.check_writable(path)?;
         if let Some(root) = self.directory.clone() {
             let destination = root.join(path.as_ref());
             return run_blocking(move || {
-                directory::write_file(&root, &destination, &bytes, &mode)
+                directory::write_file(&root, &destination, &bytes, &mode, order)
                     .map_err(ArchiveError::for_file(&destination))
             })
             .await;

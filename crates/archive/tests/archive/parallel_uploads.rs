@@ -84,7 +84,10 @@ async fn upload_with_interruptions(fixture: &Fixture, start_faults: impl FnOnce(
         let result = submit_segments(&mut uploader, &lineage, log_end, &mut random).await;
         failure_count += u32::from(result.is_err());
         assert_log_is_archived(archive, archived, uploader.get_archived()).await?;
+        let last_end = archive.find_last_segment_end().await?;
         let found_end = archive.find_log_end().await?;
+        let is_directory = fixture.config.archive.as_ref().unwrap().endpoint.is_none();
+        assert!(found_end >= last_end || !is_directory, "a gap follows {found_end}");
         assert!(found_end >= uploader.get_archived());
         assert_log_is_archived(archive, archived, found_end).await?;
         archived = found_end;
@@ -105,7 +108,7 @@ async fn failed_and_reordered_uploads_leave_no_gap_in_the_archived_log() -> Resu
 }
 
 #[tokio::test]
-async fn interrupted_uploads_to_a_directory_leave_no_gap_in_the_archived_log() -> Result<()> {
+async fn interrupted_uploads_to_a_directory_leave_no_gap_at_all() -> Result<()> {
     assert_eq!(upload_with_interruptions(&Fixture::create().await?, || {}).await?, 0);
     Ok(())
 }
