@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use surgepage_config::ClusterConfig;
+use surgepage_config::{ClusterConfig, MIN_LOG_SIZE};
 use surgepage_protocol::NodeId;
 
 /// A resource that the configuration limits.
@@ -58,6 +58,10 @@ impl ProcessLimit {
     /// Measures the directory, whose process must have ended.
     pub fn measure_disk(&self, node: NodeId) -> Option<ResourceUsage> {
         let Self::Disk(limit_bytes, ref directory) = *self else { return None };
+        // PostgreSQL's metadata, in the subdirectories, never reduces the log below its smallest size.
+        let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+        let metadata_bytes: u64 = entries.map(|entry| measure_directory(&entry.path())).sum();
+        let limit_bytes = limit_bytes.max(MIN_LOG_SIZE.0 + metadata_bytes);
         let (resource, used_bytes) = (LimitedResource::Disk, measure_directory(directory));
         Some(ResourceUsage { node, resource, used_bytes, limit_bytes })
     }

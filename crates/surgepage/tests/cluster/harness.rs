@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use surgepage_client::native::{Operation, encode_record};
 use surgepage_client::{Client, ClusterConfig, ClusterStatus, PageId};
-use surgepage_local_cluster::{ClusterLayout, LocalCluster, NodeId};
+use surgepage_local_cluster::{ClusterLayout, LimitedResource, LocalCluster, NodeId};
 use surgepage_protocol::control::log::ReplicaStatus;
 use surgepage_protocol::control::progress::Resource;
 use tempfile::TempDir;
@@ -17,7 +17,15 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_surgepage");
 /// The limit on any step, long enough for a busy machine with two cores.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// What a page server may use beyond `memory_limit`. The program of a test build is larger than the
+/// limit assumes, and on a busy machine a worker measures its process late.
+const MEMORY_TOLERANCE_BYTES: u64 = 16 << 20;
+
+/// What a replica's files other than its log may take beyond `max_log_size`.
+const DISK_TOLERANCE_BYTES: u64 = 1 << 20;
+
 /// A running cluster in a temporary directory. If its test fails, it prints the nodes' logs.
+/// Otherwise it checks at its end that each process has kept its `memory_limit` or `max_log_size`.
 pub struct TestCluster {
     cluster: LocalCluster,
     pub directory: TempDir,
@@ -113,6 +121,17 @@ impl Drop for TestCluster {
             for node in self.list_nodes() {
                 eprintln!("--- {node}\n{}", self.read_log_tail(node));
             }
+            return;
+        }
+        for usage in self.kill_and_list_usages() {
+            let tolerance_bytes = match usage.resource {
+                LimitedResource::Memory => MEMORY_TOLERANCE_BYTES,
+                LimitedResource::Disk => DISK_TOLERANCE_BYTES,
+            };
+            assert!(
+                usage.used_bytes <= usage.limit_bytes.saturating_add(tolerance_bytes),
+                "a process has exceeded its limit: {usage:?}"
+            );
         }
     }
 }
