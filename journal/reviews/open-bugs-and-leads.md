@@ -61,7 +61,8 @@ Most come from reading the fixes, and none has an expected-failure test.
 - A worker's new copies serve only when it has loaded all of them, so earlier moves to it lengthen a repair.
 - Under `no_archive`, a target that reports but cannot reach its source holds the trim position (log/src/service/reports.rs).
 - A hot page's replay waits for the disk once for each run. Prefetching would raise the admitted rate.
-- A whole segment from S3 may exceed `memory_limit`.
+- A segment with a very large batch takes up to 28 MiB, where a job reserves 16 MiB.
+- `get_file_size` at an archive reader reads the unindexed log by itself, outside the shared scan, and keeps its log tail meanwhile.
 
 ### Archive
 

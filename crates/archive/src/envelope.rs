@@ -162,6 +162,22 @@ pub fn has_compressed_length(prefix: &[u8], object_bytes: u64) -> bool {
     is_compressed(prefix) && expected_bytes == Some(object_bytes)
 }
 
+/// If `prefix` starts a compressed object of `object_bytes`, returns the header that it would have
+/// without compression, and the unverified length of its body.
+pub fn convert_compressed_header(
+    prefix: &[u8],
+    object_bytes: u64,
+) -> Option<([u8; HEADER_BYTES], u64)> {
+    let (header, mut lengths) = prefix.split_first_chunk().filter(|_| is_compressed(prefix))?;
+    let (stored, original) = (lengths.try_get_u32_le().ok()?, lengths.try_get_u32_le().ok()?);
+    let frame_length = zstd::zstd_safe::get_frame_content_size(lengths).ok()??;
+    let mut header: [u8; HEADER_BYTES] = *header;
+    header[MAGIC.len()..][..4].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
+    (object_bytes == COMPRESSED_HEADER_BYTES as u64 + u64::from(stored)
+        && frame_length == u64::from(original))
+    .then_some((header, frame_length))
+}
+
 fn decompress_body(mut body: &[u8]) -> Option<Bytes> {
     let (stored, original) = (body.try_get_u32_le().ok()?, body.try_get_u32_le().ok()?);
     (body.len() == stored as usize).then(|| decompress_frame(body, original as usize))?

@@ -35,6 +35,7 @@ mod branch_outcome;
 mod branch_pins;
 mod branches;
 mod catalog;
+mod chunked_read;
 mod complete_snapshots;
 mod compression;
 mod direct_write;

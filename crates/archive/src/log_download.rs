@@ -111,7 +111,10 @@ pub(crate) async fn visit_batches(
         segments.retain(|segment| segment.range.start < end);
         let lengths =
             segments.iter().map(|segment| segment.range.end.bytes_since(segment.range.start));
-        let read_count = buffer_bytes / lengths.max().unwrap_or(0).clamp(1, SEGMENT_BYTES);
+        // A full segment slightly exceeds its nominal size, but a very large batch multiplies it.
+        let max_length = lengths.max().unwrap_or(0).max(1);
+        let read_count =
+            buffer_bytes / max_length.min(SEGMENT_BYTES) / (max_length / SEGMENT_BYTES).max(1);
         let read_count = (read_count as usize).clamp(1, MAX_SMALL_REQUESTS_IN_FLIGHT);
         let mut next_starts =
             Vec::from_iter(segments.iter().skip(1).map(|segment| segment.range.start)).into_iter();

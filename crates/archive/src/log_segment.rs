@@ -30,6 +30,9 @@ pub(crate) const MAX_UPLOAD_SPAN_BYTES: u64 = 20 * MAX_SEGMENT_BYTES;
 /// The span that release 0.2.0 assumes. It lists only the segments without a stamp.
 pub(crate) const MAX_UNSTAMPED_UPLOAD_SPAN_BYTES: u64 = 12 * MAX_SEGMENT_BYTES;
 
+/// A smaller segment may be in memory twice, while it is decompressed or its request is hedged.
+const MIN_CHUNKED_SEGMENT_BYTES: u64 = SEGMENT_BYTES * 3 / 2;
+
 pub(crate) const LOG_START_PATH: &str = "log-start";
 
 /// One atomic append.
@@ -298,8 +301,19 @@ impl Archive {
 
     /// Returns the batches of `segment`.
     pub async fn read_segment(&self, segment: StoredSegment) -> Result<Vec<Batch>, ArchiveError> {
-        let path = segment.to_path();
-        decode_batches(self.read_body(&path).await?, segment.range)
+        let (path, log_bytes) =
+            (segment.to_path(), segment.range.end.bytes_since(segment.range.start));
+        let body = match log_bytes {
+            ..MIN_CHUNKED_SEGMENT_BYTES => self.read_body(&path).await?,
+            // The body has its start, and a length for each batch of at least one byte.
+            _ => {
+                Box::pin(
+                    self.read_body_in_chunks(&path, log_bytes.saturating_mul(5).saturating_add(8)),
+                )
+                .await?
+            }
+        };
+        decode_batches(body, segment.range)
             .ok_or_else(|| ArchiveError::corrupt(path, "its batches do not match its name"))
     }
 }

@@ -8,4 +8,4 @@
 - **Cost:** each further part reads the shard's snapshot and records again. A part holds records of about a sixteenth of the store's memory.
 - **Not covered:** a load holds one whole segment, of
   up to 28 MiB, since the segment has one checksum. With batches of 20 MiB in a directory archive, an empty server with the lowest limit, 52 MiB,
-  peaked at 47 MiB. A download from S3 briefly needs a second copy of the segment, which was not measured.
+  peaked at 47 MiB. [A compressed one is no longer in memory twice](bug-archive-large-segment-held-twice.md).

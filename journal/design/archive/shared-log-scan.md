@@ -27,7 +27,7 @@ A scan still takes time in proportion to the unindexed log. Only the index bound
 |---|---|---|
 | Queued requests | 8 KiB for each page permit, and half of that for one connection | Refused at once |
 | The wait to start | 1 s | Refused. A request has no deadline, so this drops the work of callers that have left. |
-| Started pages | 384 to 3,072 | Connections take turns. |
+| Started pages | 384 to 8,192 | Connections take turns. |
 | Pages that have run for 1 s | Two thirds of those | Refused, so a third remains for fast reads. |
 | Unsent replies | 64 KiB for a connection; twice the started pages for all | It starts no read; the longest stalled one is reset. |
 | Cache and log tail | What the process measures as spare, from 8 and 4 MiB up to a quarter and an eighth of the stores' memory | Eviction; a read waits for the archive. |
@@ -36,3 +36,20 @@ A started read is not cancelled, since the manual promises that it is finished f
 
 No wait forms a cycle. A request waits for its position without a page permit. A search permit is never held during a scan or a read of the source. A full tail waits only for the archive, and for reads that already have their tail.
 The stores never wait for the reader, whose caches yield to their indexes and to jobs that wait for memory.
+
+## Measured
+
+Two servers of 256 MiB with a directory archive and TLS took 30 MB/s of 125-byte records on 8,192 pages for 22 s, beside 100 single reads a second with a timeout of 10 s. A model of the pages checked every answer, and none was wrong.
+The host had 8 CPUs and a load average of 70 to 90, so the times show only the order. These are all runs, and they precede the reuse of buffers and the larger number of started pages.
+
+| Reads | Build | CPUs | Answered of 2,000 | p99, s | Peak, MiB |
+|---|---|---|--:|--:|--:|
+| A branch's newest position | Before | Four, without the builds | 667 | timeout | 1,148 |
+| | After | The same | 2,000; 2,000 | 3.0; 1.6 | 229; 211 |
+| | Before | Shared with builds | 266 | timeout | 507 |
+| | After | The same | 346 | timeout | 222 |
+| Random old positions | Before | Shared with builds | 327 | timeout | 230 |
+| | After | Four, without the builds | 2,000 | 5.0 | 208 |
+
+The reader's thread has a low priority, so on full CPUs it still fails. Reading 18.5 GB took the reader and the blocking pools 23 CPU seconds, in which page faults of new buffers were prominent. So a pass now reuses its buffers.
+With both servers wiped behind 900 MB of log on the shared CPUs, every read with a timeout of 2 s still failed.

@@ -17,6 +17,7 @@ use tokio::task::{JoinHandle, yield_now};
 
 use super::segments::{IndexGap, SegmentLoader};
 use super::unindexed_log::{UnindexedLog, overlaps_window};
+use crate::backend::BufferPool;
 use crate::log_download::split_batch;
 use crate::{ArchiveError, Batch, SegmentRange};
 
@@ -124,8 +125,13 @@ impl LogScanner {
     }
 
     async fn run_scans(self: Arc<Self>) {
+        // Page faults would take half of a pass. Cached segments get no buffer of this pool, since it
+        // would keep those after their eviction.
+        let mut pooled_loader = self.loader.clone();
+        pooled_loader.archive.backend.buffer_pool = BufferPool::create_enabled();
         while let Some((id, gap, fits_in_cache)) = self.select_next_scan() {
-            if let Err(error) = self.advance_gap(id, gap, fits_in_cache).await
+            let uncached_loader = Some(&pooled_loader).filter(|_| !fits_in_cache);
+            if let Err(error) = self.advance_gap(id, gap, uncached_loader).await
                 && let Some(QueuedScan { scan, reply, .. }) = self.lock_queue().scans.remove(&id)
             {
                 let _ = reply.send(if error.is_outage() { Err(error) } else { Ok(scan) });
@@ -141,17 +147,18 @@ impl LogScanner {
         Some((*id, queued.scan.gap, queued.fits_in_cache))
     }
 
-    /// Loads and applies the first groups of `gap`, which is that of the scan `id`.
+    /// Loads and applies the first groups of `gap`, which is that of the scan `id`. With
+    /// `uncached_loader`, it caches none of them.
     async fn advance_gap(
         &self,
         id: ScanId,
         mut gap: IndexGap,
-        fits_in_cache: bool,
+        uncached_loader: Option<&SegmentLoader>,
     ) -> Result<(), ArchiveError> {
         let groups = self.loader.list_groups(&mut gap, self.groups_in_flight).await?;
         self.lock_queue().scans.entry(id).and_modify(|queued| queued.scan.gap = gap);
         let mut loads = FuturesOrdered::new();
-        groups.iter().for_each(|range| loads.push_back(self.load_group(*range, fits_in_cache)));
+        groups.iter().for_each(|range| loads.push_back(self.load_group(*range, uncached_loader)));
         for &range in &groups {
             self.apply_group(range, loads.next().await.expect("each group has a load")?);
             yield_now().await;
@@ -162,12 +169,12 @@ impl LogScanner {
     async fn load_group(
         &self,
         range: SegmentRange,
-        should_cache: bool,
+        uncached_loader: Option<&SegmentLoader>,
     ) -> Result<LoadedGroup, ArchiveError> {
-        Ok(match self.loader.find_cached_group(range) {
-            Some(log) => LoadedGroup::Cached(log),
-            None if should_cache => LoadedGroup::Cached(self.loader.load_group(range).await?),
-            None => LoadedGroup::Uncached(self.loader.download_batches(range).await?),
+        Ok(match (self.loader.find_cached_group(range), uncached_loader) {
+            (Some(log), _) => LoadedGroup::Cached(log),
+            (None, None) => LoadedGroup::Cached(self.loader.load_group(range).await?),
+            (None, Some(loader)) => LoadedGroup::Uncached(loader.download_batches(range).await?),
         })
     }
 

@@ -42,6 +42,9 @@ const MAX_SEARCHES_IN_FLIGHT: usize = 64;
 /// The entries that a read keeps of all runs. The others are read again when they are applied.
 const MAX_KEPT_ENTRY_BYTES: usize = 1 << 20;
 
+/// The same for the runs after unindexed log, whose scan hundreds of reads can wait for.
+const MAX_WAITING_ENTRY_BYTES: usize = PAGE_SIZE;
+
 /// The resources of a [`PageReader`].
 #[derive(Clone)]
 pub struct ReaderOptions {
@@ -342,6 +345,13 @@ impl PageReader {
                 changes.limit_memory(&mut available_bytes);
             }
             page_parts.push(part);
+        }
+        let oldest_gap = page_parts.iter().rposition(|part| matches!(part, PagePart::Unindexed(_)));
+        available_bytes = MAX_WAITING_ENTRY_BYTES;
+        for part in &mut page_parts[..oldest_gap.unwrap_or(0)] {
+            if let PagePart::Searched(changes) = part {
+                changes.limit_memory(&mut available_bytes);
+            }
         }
         Ok(page_parts)
     }

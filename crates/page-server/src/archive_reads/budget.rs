@@ -32,8 +32,8 @@ const MAX_SEGMENTS_IN_FLIGHT: u64 = 4;
 
 /// One page is read at a time for each of these bytes of the cache. At the minimum, the share of the
 /// slow reads holds a whole request.
-const CACHE_BYTES_PER_STARTED_PAGE: u64 = 128 << 10;
-const STARTED_PAGE_COUNT_RANGE: (u64, u64) = (384, 3072);
+const CACHE_BYTES_PER_STARTED_PAGE: u64 = 64 << 10;
+const STARTED_PAGE_COUNT_RANGE: (u64, u64) = (384, 8192);
 
 /// How often the page caches are shrunk again while reads continue. They grow back more slowly.
 const MEMORY_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
