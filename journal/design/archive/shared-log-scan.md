@@ -40,7 +40,7 @@ The stores never wait for the reader, whose caches yield to their indexes and to
 ## Measured
 
 Two servers of 256 MiB with a directory archive and TLS took 30 MB/s of 125-byte records on 8,192 pages for 22 s, beside 100 single reads a second with a timeout of 10 s. A model of the pages checked every answer, and none was wrong.
-The host had 8 CPUs and a load average of 70 to 90, so the times show only the order. These are all runs, and they precede the reuse of buffers and the larger number of started pages.
+The host had 8 CPUs and a load average of 70 to 90, so the times show only the order. These runs precede the reuse of buffers and the larger number of started pages.
 
 | Reads | Build | CPUs | Answered of 2,000 | p99, s | Peak, MiB |
 |---|---|---|--:|--:|--:|
@@ -53,3 +53,6 @@ The host had 8 CPUs and a load average of 70 to 90, so the times show only the o
 
 The reader's thread has a low priority, so on full CPUs it still fails. Reading 18.5 GB took the reader and the blocking pools 23 CPU seconds, in which page faults of new buffers were prominent. So a pass now reuses its buffers.
 With both servers wiped behind 900 MB of log on the shared CPUs, every read with a timeout of 2 s still failed.
+
+The final build, with the faster index, ran once each on the four CPUs of a quieter host. It answered all reads: the branch's at a p99 of 0.45 s, and the old ones at 0.07 s. The first build answered 1,167 old reads there.
+The branch's run read 36.8 GB in 26 CPU seconds of the reader and the pools: 0.7 s for each GB, against 1.25 before the reuse of buffers.
