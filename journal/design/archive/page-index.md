@@ -17,7 +17,7 @@ A read lists runs and manifests, reads a manifest, and then the roots, directori
 |---|---|---|
 | Hot pages | An image after 128 KiB or 4 ms of records in one run. The builder reads the base with the same reader. | 32 KiB: by a Zipf estimate, five times as many base reads. Images from the stores: those have only 60 s, and the index may trail. |
 | File sizes | An entry whenever a run writes a higher block. After a truncation below it, probe 1 and then 32 pages, and then scan. | An exact extent map: it makes each run depend on all earlier ones. |
-| Who builds | One page server for each level, with standbys by rank. | Rotation: a builder that is ahead would scan the unindexed gap for each base. The log replicas: they would sort during the burst. |
+| Who builds | At first one page server for each level; now [all in rotation](index-speed.md#who-builds). | Rotation with every image: a builder that is ahead would scan the unindexed gap for each base. The log replicas: they would sort during the burst. |
 | Where reads fall back | In the client, to a separate endpoint and thread. | In the worker: old clients would gain too, but 100 ms replies would raise the hedge delay and mark copies as suspect. |
 | An idle log | An incomplete run, rewritten at most once a minute. | A smaller level: at 100 bytes a second, 4 MiB are still 8,000 segments. |
 
@@ -171,10 +171,9 @@ both page servers are wiped, or every node is killed. The checker compares every
 
 ## What remains
 
-1. **The index's cost.** It takes about 20 CPU seconds for each gigabyte of small records, and one thread builds each level. On S3, one server indexed and merged about 13 MB/s with one run in flight and about 30 with four.
-   That is near the normal log's rate at best. So a burst of 420 GB stays partly unindexed for hours, and old reads inside it scan its segments.
+1. **The index's cost:** see [index-speed.md](index-speed.md#what-remains).
 2. **Large archives.** List manifests from the newest known name on, and put their page lists in a block of their own. `check_sources` should take the index's word for the log that it holds.
-   A root has all of its run's truncations. One server merges a 1 TiB run, which a restart repeats.
+   One server merges a 1 TiB run, which a restart repeats.
 3. **Loading** from the runs: see [loading.md](loading.md).
 4. **Branches.** Keep the cache on disk, and roll cached pages forward when the archived end moves. `branch create` at the end of the log waits up to `upload_interval`.
 5. **Stale pins** of a crashed `branch create` or `restore` stay until `branch delete ID`. The log should record the source, so that `archive create` need not ask the page servers of an independent cluster.
