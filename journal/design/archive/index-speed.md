@@ -57,12 +57,12 @@ Each row is one run of a 14 s burst and 14 s of normal load, on a Zen 3 with fou
 
 | Archive, servers | Reads/s | Burst's saved log, MB/s | Index in the burst, MB/s | Largest backlog, GB | Index on that backlog afterwards, MB/s |
 |---|--:|--:|--:|--:|--:|
-| Directory, 4 | 250,000 | 181 | 70 | 1.9 | about 180 |
-| Directory, 4 | 162,500 | 183 | 73 | 1.6 | about 280 |
-| Directory, 4 | 20,000 | 244 | about 190 | 1.5 | about 300 |
-| SeaweedFS, 2 | 20,000 | 160 | about 110 | 1.0 | about 170 |
+| Directory, 4 | 250,000 | 181 | 55 | 1.9 | 140 |
+| Directory, 4 | 162,500 | 183 | 85 | 1.6 | 285 |
+| Directory, 4 | 20,000 | 244 | 170 | 1.5 | 240 |
+| SeaweedFS, 2 | 20,000 | 160 | 105 | 1.0 | 160 |
 
-In the first two bursts, the workers were 85 to 90% busy. The builders got 0.2 to 0.3 cores, and waited over ten times as long for one.
+Each rate is the saved log minus the growth of the unindexed log, so it counts level 0. In the first two bursts, the workers were 85 to 90% busy. The builders got 0.2 to 0.3 cores, and waited over ten times as long for one.
 
 ## What remains
 
