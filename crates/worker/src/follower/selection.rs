@@ -86,13 +86,13 @@ impl Sources {
         let [best, second_best] = self.health.choose_sources(state.id.server, candidates);
         if self.standby.is_some() && (self.primary.is_none() || get_replica(&self.standby) == best)
         {
-            let has_working_source = self.primary.as_ref().is_some_and(|source| {
-                source.get_lineage().is_some() && self.health.is_healthy(source.replica)
-            });
+            let max_unanswered_checks = (self.primary.as_ref())
+                .filter(|source| self.health.is_healthy(source.replica))
+                .and_then(Source::compute_reply_limit);
             std::mem::swap(&mut self.primary, &mut self.standby);
             for (_, source) in self.iterate_sources() {
                 source.cancel_subscription(&mut state.outbox);
-                source.unanswered_check_count = has_working_source.then_some(0);
+                source.max_unanswered_checks = max_unanswered_checks;
             }
         }
         let oldest_failure = self.failures.iter().min_by_key(|(_, failure)| failure.time);

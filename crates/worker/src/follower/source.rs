@@ -66,9 +66,10 @@ pub(super) struct Source {
     pub subscription: Option<Subscription>,
     /// The end of the saved log, as far as the replica knows.
     pub saved: Position,
-    /// The checks without a reply, if it has replaced a source that worked. No hedge can start
-    /// before that reply.
-    pub unanswered_check_count: Option<u32>,
+    /// The checks for which its subscription has waited for the reply.
+    unanswered_check_count: u32,
+    /// Their limit, if it has just replaced a source that worked. No hedge can start before that reply.
+    pub max_unanswered_checks: Option<u32>,
     silent_check_count: u32,
     leader_lag: LagCounter,
     standby_lag: LagCounter,
@@ -83,7 +84,8 @@ impl Source {
             replica,
             subscription: None,
             saved: Position(0),
-            unanswered_check_count: None,
+            unanswered_check_count: 0,
+            max_unanswered_checks: None,
             silent_check_count: 0,
             leader_lag: LagCounter::default(),
             standby_lag: LagCounter::default(),
@@ -107,6 +109,7 @@ impl Source {
         };
         state.outbox.push_output(Output::Log(self.id, LogCommand::Subscribe(id, request)));
         let generation = state.log.subscription_generation;
+        self.unanswered_check_count = 0;
         self.subscription = Some(Subscription {
             id,
             generation,
@@ -120,6 +123,12 @@ impl Source {
         if self.subscription.take().is_some() {
             outbox.push_output(Output::Log(self.id, LogCommand::Unsubscribe));
         }
+    }
+
+    /// Returns the [`Self::max_unanswered_checks`] of a source that replaces this one, if this one has
+    /// replied. Every replica may be far away, so the limit includes the time of that reply.
+    pub fn compute_reply_limit(&self) -> Option<u32> {
+        self.get_lineage().map(|_| self.unanswered_check_count + MAX_LAGGING_CHECKS)
     }
 
     pub fn record_message(&mut self) {
@@ -149,10 +158,10 @@ impl Source {
         failed_replica_count: usize,
     ) -> Result<(), SourceError> {
         self.silent_check_count += 1;
-        self.unanswered_check_count = self
-            .unanswered_check_count
-            .filter(|_| self.get_lineage().is_none())
-            .map(|count| count + 1);
+        match self.get_lineage() {
+            Some(_) => self.max_unanswered_checks = None,
+            None => self.unanswered_check_count += 1,
+        }
         self.leader_lag.count_check(self.saved.max(standby_position), leader_saved);
         // A standby that has since failed cannot take over.
         self.standby_lag.target = self.standby_lag.target.min(standby_position);
@@ -162,7 +171,7 @@ impl Source {
         if self.silent_check_count > MAX_SILENT_CHECKS {
             Err(SourceError::Silent)
         } else if self.standby_lag.check_count > max_lagging_checks
-            || self.unanswered_check_count > Some(MAX_LAGGING_CHECKS)
+            || self.max_unanswered_checks.is_some_and(|count| self.unanswered_check_count > count)
         {
             Err(SourceError::Lagging)
         } else {

@@ -25,7 +25,8 @@ struct Link {
 
 /// Runs a worker whose messages from replica 0 take `delay_millis` during the fault. Returns its
 /// longest lag, and the replicas that feed it at the end.
-fn run_fault(delay_millis: u64) -> (u64, Vec<ReplicaId>) {
+/// All other messages take `base_millis`.
+fn run_fault(delay_millis: u64, base_millis: u64) -> (u64, Vec<ReplicaId>) {
     let log_replicas = Vec::from_iter(
         (0..3).map(|id| LogReplicaConfig { id: ReplicaId(id), ..Default::default() }),
     );
@@ -45,7 +46,7 @@ fn run_fault(delay_millis: u64) -> (u64, Vec<ReplicaId>) {
         let (now, saved) = (worker.get_host_mut().now, Position(millis));
         let get_arrival_time = |replica| {
             let is_slow = replica == ReplicaId(0) && FAULT_MILLIS.contains(&millis);
-            millis + if is_slow { delay_millis } else { 0 }
+            millis + if is_slow { delay_millis } else { base_millis }
         };
         worker.run_turn(now).unwrap();
         while let Some(output) = worker.poll_output() {
@@ -104,8 +105,14 @@ fn run_fault(delay_millis: u64) -> (u64, Vec<ReplicaId>) {
 #[test]
 fn return_to_a_source_that_is_still_slow_slows_no_writer() {
     for delay_millis in [150, 300, 900] {
-        let (max_lag_millis, replicas) = run_fault(delay_millis);
+        let (max_lag_millis, replicas) = run_fault(delay_millis, 0);
         assert!(max_lag_millis < THROTTLED_LAG_MILLIS, "{delay_millis}: {max_lag_millis} ms");
         assert_eq!(replicas, [ReplicaId(0)]);
     }
+}
+
+#[test]
+fn worker_that_is_far_from_all_replicas_returns_to_its_source() {
+    let (_, replicas) = run_fault(2000, 150);
+    assert_eq!(replicas.first(), Some(&ReplicaId(0)), "{replicas:?}");
 }
