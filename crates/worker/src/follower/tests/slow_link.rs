@@ -1,6 +1,6 @@
 //! A worker whose preferred replica is behind a congested link, such as that of a relay.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use surgepage_protocol::ReplicaId;
 use surgepage_protocol::control::progress::ProgressReply;
@@ -12,6 +12,7 @@ use super::*;
 const THROTTLED_LAG_MILLIS: u64 = 250;
 
 const FAULT_MILLIS: Range<u64> = 1000..15_000;
+const FINAL_MILLIS: Range<u64> = 21_000..25_000;
 
 /// A connection to a replica. The log grows by one byte in each millisecond.
 #[derive(Default)]
@@ -24,7 +25,7 @@ struct Link {
 }
 
 /// Runs a worker whose messages from replica 0 take `delay_millis` during the fault. Returns its
-/// longest lag, and the replicas that feed it at the end.
+/// longest lag, and the replicas that feed it in [`FINAL_MILLIS`].
 /// All other messages take `base_millis`.
 fn run_fault(delay_millis: u64, base_millis: u64) -> (u64, Vec<ReplicaId>) {
     let log_replicas = Vec::from_iter(
@@ -41,7 +42,8 @@ fn run_fault(delay_millis: u64, base_millis: u64) -> (u64, Vec<ReplicaId>) {
         worker.handle_replica_class(ReplicaId(id), class);
     }
     let (mut links, mut max_lag_millis) = (BTreeMap::<SourceId, Link>::new(), 0);
-    for millis in 0..FAULT_MILLIS.end + 5000 {
+    let mut final_replicas = BTreeSet::new();
+    for millis in 0..FINAL_MILLIS.end {
         worker.get_host_mut().now += Duration::from_millis(1);
         let (now, saved) = (worker.get_host_mut().now, Position(millis));
         let get_arrival_time = |replica| {
@@ -68,6 +70,7 @@ fn run_fault(delay_millis: u64, base_millis: u64) -> (u64, Vec<ReplicaId>) {
                 }
                 Output::Log(source, LogCommand::Disconnect) => drop(links.remove(&source)),
                 Output::Call(id, Call::ReportProgress(_)) => {
+                    let saved = Position(millis.saturating_sub(base_millis));
                     let reply = ProgressReply { saved, epoch: Epoch(7), ..Default::default() };
                     worker.handle_call_result(now, id, Ok(CallReply::Progress(reply)))
                 }
@@ -79,6 +82,7 @@ fn run_fault(delay_millis: u64, base_millis: u64) -> (u64, Vec<ReplicaId>) {
         }
         for (&source, link) in &mut links {
             if let Some((id, shard_set_digest, start)) = link.subscription {
+                final_replicas.extend(FINAL_MILLIS.contains(&millis).then_some(link.replica));
                 let header = RecordsHeader {
                     start,
                     end: saved,
@@ -98,8 +102,7 @@ fn run_fault(delay_millis: u64, base_millis: u64) -> (u64, Vec<ReplicaId>) {
         let lag_millis = saved.bytes_since(worker.get_store().get_positions().received);
         max_lag_millis = max_lag_millis.max(lag_millis);
     }
-    let links = links.into_values().filter(|link| link.subscription.is_some());
-    (max_lag_millis, links.map(|link| link.replica).collect())
+    (max_lag_millis, final_replicas.into_iter().collect())
 }
 
 #[test]
@@ -114,5 +117,5 @@ fn return_to_a_source_that_is_still_slow_slows_no_writer() {
 #[test]
 fn worker_that_is_far_from_all_replicas_returns_to_its_source() {
     let (_, replicas) = run_fault(2000, 150);
-    assert_eq!(replicas.first(), Some(&ReplicaId(0)), "{replicas:?}");
+    assert_eq!(replicas, [ReplicaId(0)]);
 }
