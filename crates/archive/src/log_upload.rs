@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::BufMut;
 use object_store::PutMode;
@@ -25,6 +26,16 @@ const BUFFER_BYTES: usize = 2 * SEGMENT_BYTES as usize;
 
 /// Enough for 700 MB/s of the slowest input. More would only compete with commits for the CPUs.
 static COMPRESSION_PERMITS: Semaphore = Semaphore::const_new(3);
+
+/// Segments that share a disk finish together, and another replica takes over after 3 s without
+/// one. So a directory gets no more at once than it has shown to write in this time.
+const MAX_WINDOW_TIME: Duration = Duration::from_secs(1);
+
+/// Returns how many segments may be in flight after one of `log_bytes` has taken `upload_time`.
+fn compute_window(log_bytes: u64, upload_time: Duration) -> usize {
+    let window_bytes = log_bytes as f64 * MAX_WINDOW_TIME.div_duration_f64(upload_time);
+    ((window_bytes / SEGMENT_BYTES as f64) as usize).max(1)
+}
 
 fn take_empty_buffer(buffer_pool: &BufferPool) -> Vec<u8> {
     let mut buffer = buffer_pool.take_buffer(BUFFER_BYTES);
@@ -77,8 +88,10 @@ impl SegmentBuilder {
 pub struct LogUploader {
     archive: Archive,
     archived: Position,
-    /// The end of each segment in flight, in log order.
-    uploads: VecDeque<(Position, JoinHandle<Result<(), ArchiveError>>)>,
+    /// The end of each segment in flight, in log order. An upload returns its duration.
+    uploads: VecDeque<(Position, JoinHandle<Result<Duration, ArchiveError>>)>,
+    /// The last result of [`compute_window`].
+    window: usize,
     write_permits: Arc<Semaphore>,
     write_sequence: WriteSequence,
     buffer_pool: BufferPool,
@@ -94,6 +107,7 @@ impl LogUploader {
             archive,
             archived,
             uploads: VecDeque::new(),
+            window: 1,
             write_permits,
             write_sequence,
             buffer_pool,
@@ -120,14 +134,18 @@ impl LogUploader {
             None => MAX_UNSTAMPED_UPLOAD_SPAN_BYTES,
         };
         self.wait_for_uploads(Position(range.end.0.saturating_sub(max_span_bytes))).await?;
+        while self.archive.backend.publishes_in_order() && self.uploads.len() >= self.window {
+            self.wait_for_uploads(self.archived + 1).await?;
+        }
         let Ok(permit) = self.write_permits.clone().acquire_owned().await else {
             let result = self.wait_for_uploads(Position::MAX).await;
             return Err(result.expect_err("only a failed upload closes the semaphore"));
         };
         let (order, buffer_pool) = (self.write_sequence.add_write(), self.buffer_pool.clone());
         let upload = async move {
+            let start_time = Instant::now();
             let result = archive.write_segment(segment, PutMode::Create, order, buffer_pool).await;
-            result.inspect_err(|_| permit.semaphore().close())
+            result.inspect_err(|_| permit.semaphore().close()).map(|()| start_time.elapsed())
         };
         self.uploads.push_back((range.end, tokio::spawn(upload)));
         self.wait_for_uploads(self.archived).await
@@ -150,7 +168,8 @@ impl LogUploader {
         while let Some((end, upload)) = self.uploads.front_mut()
             && (self.archived < min_end || upload.is_finished())
         {
-            upload.await.map_err(object_store::Error::from)??;
+            let upload_time = upload.await.map_err(object_store::Error::from)??;
+            self.window = compute_window(end.bytes_since(self.archived), upload_time);
             self.archived = *end;
             self.uploads.pop_front();
         }
@@ -209,5 +228,21 @@ impl Archive {
             return Ok(());
         }
         Err(ArchiveError::corrupt(path, "it exists with other contents than this log's"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_gets_no_more_segments_than_it_writes_in_a_second() {
+        let compute_after = |log_bytes, milliseconds| {
+            compute_window(log_bytes, Duration::from_millis(milliseconds))
+        };
+        let windows = [8000, 900, 400, 64].map(|time| compute_after(SEGMENT_BYTES, time));
+        assert_eq!(windows, [1, 1, 2, 15]);
+        // A small segment is quick on any disk.
+        assert_eq!(compute_after(1000, 1), 1);
     }
 }

@@ -136,6 +136,11 @@ impl Backend {
         }
     }
 
+    /// Returns whether [`Self::put_in_order`] keeps the order.
+    pub fn publishes_in_order(&self) -> bool {
+        self.directory.is_some()
+    }
+
     /// Fails if a directory archive has disappeared. It would otherwise read as an empty one, from
     /// which retention would conclude that no snapshot needs the packs.
     pub async fn check_mounted(&self) -> Result<(), ArchiveError> {

@@ -41,3 +41,26 @@ impl WriteOrder {
         Ok(value)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use super::*;
+
+    #[test]
+    fn writes_are_published_in_order_up_to_the_first_failure() {
+        let (mut sequence, published) = (WriteSequence::default(), &Mutex::new(Vec::new()));
+        let orders = Vec::from_iter((0..6).map(|index| (index, sequence.add_write())));
+        std::thread::scope(|scope| {
+            for (index, order) in orders.into_iter().rev() {
+                let publish = move || {
+                    published.lock().unwrap().push(index);
+                    if index == 3 { Err(io::Error::other("the disk is full")) } else { Ok(()) }
+                };
+                scope.spawn(move || assert_eq!(order.publish_in_order(publish).is_ok(), index < 3));
+            }
+        });
+        assert_eq!(*published.lock().unwrap(), [0, 1, 2, 3]);
+    }
+}
