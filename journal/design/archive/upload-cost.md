@@ -32,7 +32,7 @@ It costs 0.35 s/GB in place of 2.6 where it refuses, and adds 15 to 30% where it
 - The uploader waited for its last upload whenever less than a segment was left, and then checked the archive with about seven requests in turn. A replica keeps 64 MiB, or 0.18 s of the burst,
   in memory, so on S3 most log was read back from the disk. Now it waits for the next segment while uploads are in flight, and checks the owner and other uploaders beside them, once a second.
 - Without those pauses, `list_segments_after` would never have ended on the other replicas: it listed until it found nothing new. It now ends with the directory that it has listed.
-- A directory takes eight segments at once, since a network file system needs a round trip for each 256 KiB. They get their names in log order, so a crash still leaves no gap there.
+- A directory takes up to eight segments at once, [if it is fast enough](../../bugs/archive/bug-slow-directory-gets-three-uploaders.md), since a network file system needs a round trip for each 256 KiB. They get their names in log order, so a crash still leaves no gap there.
   The first version let them appear in any order, as on S3, where a gap can make `log force-recover` refuse a survivor.
 - Each batch of uploads had new buffers, and each compressed object a new one. Their page faults cost more than the copy. The uploader now reuses them.
 - A dropped uploader cancels its uploads, whose buffers were otherwise unbounded while one upload after another failed and others stalled.
@@ -41,3 +41,37 @@ It costs 0.35 s/GB in place of 2.6 where it refuses, and adds 15 to 30% where it
 ## The question for a large machine
 
 Do the uploads keep up with 350 and 700 MB/s on a directory and on S3, and which priority of their threads keeps commit p99 at that of a run without an archive? The log needs five dedicated CPUs, and SeaweedFS up to eight.
+
+**Only the rate at 350 MB/s was answered.** All runs but the first pair below had 5 to 48% steal, also without an archive, so they say nothing about latency. They ran 2c5c8c66, before the ordered publication and the window, on AMD EPYC VMs.
+CPU time is that of the archive's threads on all three replicas.
+
+| Archive | Build | Steal | Saved, MB/s | Longest lag in the load, s | CPU s for each saved GB |
+|---|---|--:|--:|--:|--:|
+| SeaweedFS, 200 ms for each request, 50 MB/s for each connection, 1 request in 200 stalled; half of the log compresses | 66eeb32a | Under 1% | 347 | 4.7 | 4.3 |
+| The same, at the same time | New | Under 1% | 347 | 3.2 | 2.6 |
+| SeaweedFS alone, the workload's log, with the preload's upload in the CPU time | New | 29% | 237 | 5.3, with the last segment's wait | 2.7 |
+| A directory in memory, whose old files were deleted | 66eeb32a | 37, 25% | 255, 306 | Not reported | 3.1, 2.3; it may have left log unarchived |
+| The same | New | 23, 36, 25, 38, 32% | 348, 307, 255, 211, 338 | 0.3 | 1.9, 2.0, 1.8, 2.1, 1.6 |
+| A directory in memory that keeps its files, 12 s | 66eeb32a | 45, 47% | 126, 118 | Not reported | 6.3, 6.5 |
+| The same | New | 45, 47% | 112, 113 | 0.5 | 4.9, 5.0 |
+| The deployed run, shortened to 12 s | New | 5.7% | 231 | 0.2 | 2.6 |
+
+In the last run, 45% of these threads' samples were the kernel's first touch of new pages for the archive's files, which a VM makes slow. Without them the uploads cost 1.3 s/GB.
+Two runs offered 700 MB/s, of which the log saved under 300, so that rate is unconfirmed. Real WAL with few images should cost about 2.8 s/GB: 2.1 for its compression.
+
+**Priority.** Three runs changed it every second. These are the medians of the commit threads' run-queue time, in cores, at 25 to 38% steal. Runs without an archive had 1.3 to 1.65 beside the first two.
+
+| Upload threads | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| **Default** | 1.81 | 1.94 | 2.32 |
+| `SCHED_BATCH` with a slice of 30 ms | 1.80 | 1.96 | 2.09 |
+| Nice 10 | 1.72 | 1.82 | 2.15 |
+| `SCHED_IDLE` | 1.53 | 1.63 | 1.97 |
+| Default, and slices of 0.7 ms for the commit threads | 1.55 | 1.82 | 2.11 |
+
+The priority is unchanged. `SCHED_IDLE` helps most, but on full CPUs it starved the old uploader down to 127 MB/s, and an archive that falls behind is a risk to records. Repeat this without steal.
+
+## The replicas' other work
+
+A profile of the shortened deployed run is as flat as [before](../log/commit-tail.md#one-thread-for-each-stage): the cipher, socket copies, wake-ups, and splitting records. Nothing in it was changed.
+The block that 0.4.0 added to each log write is about 1% of a write of 350 KB, and the whole copy into the log's files takes 0.09 cores. The scrub reads 5 MB/s. Each replica that does not upload spends about 0.04 cores on verifying segments.
