@@ -120,7 +120,7 @@ lengths, output before authentication, and each certificate's validity, CA flag,
 ### Archive
 
 - An export fails for a foreign segment that only a later segment covers.
-- With a backlog on a slow link to S3, 40 segments may finish together after the other replicas have taken over (../bugs/archive/bug-slow-directory-gets-three-uploaders.md).
+- With a backlog on a slow link to S3, up to 40 segments finish together, after the other replicas have taken over. It needs a window that one stalled upload does not shrink (../bugs/archive/bug-slow-directory-gets-three-uploaders.md).
 - Nobody scrubs a stopped server's share of the archive (page-server/src/transfer/page_index/scrub.rs).
 - Reproduced: `find_highest_blocks` in archive/src/page_reader/file_size.rs keeps every truncation that is lower than all later ones. It should keep one minimum for each mark and base.
 - Seen on S3: one run of the index took over 12 s. A hot page behind runs without images is read one block at a time ([details](../design/archive/index-speed.md#what-remains)).
