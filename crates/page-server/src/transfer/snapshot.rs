@@ -190,11 +190,16 @@ impl Snapshotter {
         if Instant::now() < self.next_identity_check_time {
             return;
         }
-        if let Ok(Ok(archive)) = timeout(RETRY_DELAY, Archive::open(&self.server.config)).await {
+        let server = self.server.clone();
+        let poll_archive = async move {
+            let archive = timeout(RETRY_DELAY, Archive::open(&server.config)).await.ok()?.ok()?;
+            let start = timeout(RETRY_DELAY, archive.find_retention_start()).await;
+            Some((archive, start.ok().and_then(Result::ok)))
+        };
+        // Each poll of a hung directory leaves a blocking thread, of which this runtime has few.
+        if let Ok(Some((archive, start))) = self.main_runtime.spawn(poll_archive).await {
             self.adopt_archive(&archive);
-            if let Ok(Ok(start)) = timeout(RETRY_DELAY, archive.find_retention_start()).await {
-                self.retention_start = start;
-            }
+            self.retention_start = start.unwrap_or(self.retention_start);
         }
         let worker_count: u32 =
             map.servers.iter().map(|server| u32::from(server.worker_count)).sum();
