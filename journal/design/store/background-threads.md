@@ -55,3 +55,32 @@ Its counts, from two servers of four cores at `--scale 0.38`, one run each, befo
 | `SCHED_IDLE`, no polling | 48 | 0.06, 0.07 |
 
 A trace of the yielding variant still had 38 preemptions a second over 1 ms, 32 of them by blocking tasks: 256 KiB of new tmpfs pages took 1.1 ms in that VM. Files in memory are now written in 32 KiB.
+
+Snapshots also wait until they are overdue while the log keeps a core over 60% busy. That is 750 GB of log for a 3 TB database, more than a month-end, but only a fifth of the scaled burst. Its gain was not measured.
+
+### After the change
+
+Ten more runs on Zen 4 had 7 to 50% of steal. Eight short ones without an archive tested whether sleeping workers attract it: 10, 15, 39 and 15% with polling, and 11, 35, 23 and 8% without. They do not, measurably.
+
+These are all the runs of 23646b75 on one Zen 5, in order, at the full rate on 16 cores, with 7 s of normal load and 10 s of burst. The 64 GiB VM held only 1.5 GB of pages, and a bound of 210 MB.
+The index worked on the preload's backlog throughout. No page was wrong.
+
+| Archive | Steal | Normal read p99 (median second), ms | The same in the burst | Slow seconds of 17 | Pushback, s | Busy cores in the burst |
+|---|--:|--:|--:|--:|--:|--:|
+| No | 1.9%, void | 0.78 (0.66) | 18 (11) | 6 | 0.4 | 13.5 |
+| Yes | 0.24% | 1.2 (0.98) | 311 (3.2) | 4 | 1.1 | 14.4 |
+| No | 0.30% | 0.50 (0.43) | 1.5 (0.96) | 1 | 0 | 11.5 |
+| Yes | 0.19% | 3.0 (0.56) | 389 (3.5) | 5 | 1.3 | 14.3 |
+| Yes, beside a sampler | 0.83%, void | 5.8 (4.4) | 230 (19) | 14 | 0.5 | 14.9 |
+
+**The goal is missed:** none of these holds, and the archive raises read p99 by far more than a quarter. One deployed run of bf1ac424 on Zen 3, at `--scale 0.65` and 0.05% of steal, did hold, at 0.43 and 2.2 ms.
+
+## What stands in the way
+
+- **A stall of 0.4 to 0.5 s,** eight or nine seconds into the burst, in all three runs with an archive. It is not traced. The VM then had about 6 GB free, and the servers had reached 90% of their memory limit.
+  A sampler of kernel stacks saw no worker waiting for a lock, but may have ended too early. Repeat it on a machine with room, with a trace of context switches.
+- **The workers still wait for 0.67 cores in the burst,** against 0.04 without an archive, and 0.29 at the normal load. The background threads then take 1.35 cores.
+- **File calls are over half of that:** 0.75 cores in the burst, and 1 at the normal load. The blocking tasks at nice 10 take 0.43 of them, beside 0.27 for the snapshots' own threads.
+  Probably most is the first touch of new tmpfs pages, which a disk or S3 would not have. No profile confirms it.
+- `SCHED_IDLE` for a pinned server had a sixth of the waiting at nice 10, in the first attempt. It needs a way out of starvation, such as `LimitNICE` in the unit and a thread that raises the priority.
+- Not run: 14 cores, unpinned servers, a real CPU quota, and kernels before 6.12, which ignore the slice.
