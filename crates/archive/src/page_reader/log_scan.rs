@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use surgepage_format::{PageId, Position, RecordFormat, RecordSink, Truncation, mix_bits};
 use surgepage_protocol::page_interval::PageContent;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, yield_now};
 
 use super::segments::{IndexGap, SegmentLoader};
@@ -129,6 +129,8 @@ impl LogScanner {
         // would keep those after their eviction.
         let mut pooled_loader = self.loader.clone();
         pooled_loader.archive.backend.buffer_pool = BufferPool::create_enabled();
+        // On the shared permits, each step would wait for all downloads of a file size's search.
+        pooled_loader.download_permits = Arc::new(Semaphore::new(self.groups_in_flight));
         while let Some((id, gap, fits_in_cache)) = self.select_next_scan() {
             let uncached_loader = Some(&pooled_loader).filter(|_| !fits_in_cache);
             if let Err(error) = self.advance_gap(id, gap, uncached_loader).await
