@@ -159,6 +159,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 - [Testing the fixes after commit 5d2b380, and their cost](measurements/correctness-fixes.md)
 - [The independent check of the promises](measurements/fault-runs.md)
 - [The full-rate runs](measurements/full-rate-runs.md)
+- [The deployed run, with an archive](measurements/deployed-run.md)
 - [Where the time goes on one machine](measurements/where-the-time-goes.md)
 - [0.3.0 on a real disk, and on other workloads](measurements/real-disk.md)
 - [Runs of releases 0.1.0 and 0.1.1](measurements/earlier-releases.md)
