@@ -56,3 +56,43 @@ The host withheld up to 28% of the CPU time, so **only one run of nine is not vo
 
 In the valid run, the median worker was 67% busy in the burst, and the 90th percentile and the last one 74%. Snapshots took 0.30 cores, and the index with the file threads 0.44.
 The index grew by 84 MB/s at the normal load and by 32 in the burst: one thread gets only one worker's idle time.
+
+## With the cheaper index on every server
+
+The same series with 23646b75. **Two runs of nine are not void:** that of 23646b75 holds, and that of 26a2be48 does not. No read failed, and all log was saved without pushback.
+
+| Commit | Steal | Read p99, normal; burst; after, ms | Commit p99 in the burst, ms | Slow seconds of 38 | Busy cores in the burst | Uploads' cores | All archived after, s | Index in the burst, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 26a2be48 | 2.6% | 2.3; 24; 2.8 | 132 | 28 | 13.8 | 0.86 | 28 | 11 |
+| **23646b75** | 0.10% | 0.59; 2.3; 0.56 | 7.2 | 0 | 14.7 | 0.24 | 5.1 | 216 |
+| The same, no archive | 12% | 6.2; 13; 5.6 | 39 | 36 | 12.8 | | | |
+| 26a2be48 | 4.8% | 2.1; 5.4; 3.2 | 16 | 23 | 13.3 | 0.86 | 14 | 18 |
+| 23646b75 | 3.0% | 0.47; 5.0; 1.9 | 18 | 10 | 14.8 | 0.24 | 5.1 | 173 |
+| The same, no archive | 1.9% | 0.91; 2.6; 1.3 | 7.3 | 3 | 11.8 | | | |
+| **26a2be48** | 0.35% | 1.7; 2.8; 1.9 | 8.2 | 1 | 12.7 | 0.90 | 11 | 21 |
+| 23646b75 | 1.9% | 1.3; 3.1; 1.4 | 9.0 | 3 | 14.9 | 0.24 | 5.1 | 194 |
+| The same, no archive | 0.91% | 0.60; 1.8; 0.60 | 5.7 | 2 | 11.1 | | | |
+
+The two commits' `bench` differ in their reports and in one condition: 10 s for the archive in place of 60. The delay is now taken before a listing, so about a second of its difference may be the measure's.
+The index's rate is that of the newest run's end, so it omits gaps before it. Five of the 5.1 s are `upload_interval`.
+
+**Where the time goes**, in the valid run of 23646b75.
+
+| | Normal | Burst | After |
+|---|--:|--:|--:|
+| Time; the least that the schedule allows, s | 4.5; 4.5 | 30; 30 | 4.5; 4.5 |
+| Read p50; p99, ms | 0.11; 0.59 | 0.24; 2.3 | 0.15; 0.56 |
+| Reads that waited over 1 ms for their position; for a core | 0.25%; under 0.01% | 2.3%; 0.15% | 0.13%; 0.02% |
+| Page server cores that are busy; the limit at this scale, with the index | 7.6; 3.0 | 14.7; 6.4 | 12.4 |
+| Busy share of the median worker; the 90th percentile; the last | 28; 31; 35% | 70; 77; 78% | |
+| Workers' cores, with polling: running; in the run queue | 12.9; 0.21 | 13.0; 0.48 | |
+| Snapshots; the index; the file threads of both, in cores | 0.20; 0.26; 0.25 | 0.30; 0.93; 0.55 | |
+| Log cores in all; for uploads and the archive's checks | 1.9; 0.07 | 3.4; 0.33 | 2.1 |
+| Load threads' cores | 6.3 | 7.0 | 6.8 |
+
+## What stands in the way
+
+- **The log's tail.** In the burst, 15 times as many reads wait for their position as for a core. The three replicas share five CPUs here, and their threads wait 1.0 cores' time for one.
+- **The index takes the slack.** With it the servers are busy for 14.7 cores, against 11.1 to 11.8 without an archive. The burst's p99 is 2.3 ms, against 1.8 in the least disturbed run without one, so a quarter is not shown.
+- **The full rate.** Two shortened runs on Zen 5 [did not hold](../design/store/background-threads.md), and each had an untraced stall of half a second.
+- **The hosts.** Of the 24 runs on this page, three are not void. No series can show four runs of five.
