@@ -7,8 +7,11 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Deletions in a directory archive were not synced](archive/bug-archive-deletions-not-synced.md)
 - [A kill could leave an archive directory without group write permission](archive/bug-archive-directory-keeps-initial-mode.md)
 - [One false 404 made an archive count as missing](archive/bug-archive-false-404-for-identity.md)
+- [A segment with a very large batch was in memory twice](archive/bug-archive-large-segment-held-twice.md)
 - [A load from the archive held one page's whole history in memory](archive/bug-archive-load-holds-whole-page-history.md)
+- [A repair from the archive held one page's whole history in memory](archive/bug-archive-repair-holds-whole-page-history.md)
 - [Retention deleted a good snapshot for a damaged one](archive/bug-archive-retention-trusts-unread-snapshot.md)
+- [The archive's threads delayed reads, and the index starved](archive/bug-archive-threads-preempt-workers.md)
 - [In a versioned bucket, a time mapped to the start of the log](archive/bug-assume-empty-prefixes-break-position-at-time.md)
 - [A bucket's replica could not restore its newest position](archive/bug-assume-replica-lacks-pack-fails-restore.md)
 - [Under root, a compute node could not read its web identity token](archive/bug-assume-root-node-cannot-read-web-identity.md)
@@ -52,10 +55,12 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A delayed write moved `log-start` back](archive/bug-delayed-log-start-put.md)
 - [Archives of 0.1.0 and 0.1.1 could be incomplete without a trace](archive/bug-earlier-archives-cannot-be-verified.md)
 - [`export` failed for a high block number](archive/bug-export-fails-for-high-blocks.md)
+- [Old file sizes starve the shared scan of unindexed log](archive/bug-file-sizes-starve-log-scan.md)
 - [Unmounted disks started a new cluster](archive/bug-history-known-3-unmounted-archive.md)
 - [`restore` and `export` split an atomic batch](archive/bug-history-known-5-restore-inside-batch.md)
 - [Every replica lacked a segment that the archive had](archive/bug-history-known-7-missing-segment.md)
 - [Shards without any copy waited before their load from the archive](archive/bug-history-known-9-archive-load-behind-peer-copies.md)
+- [A hung directory archive filled the snapshot thread's blocking pool](archive/bug-hung-archive-fills-the-snapshot-pool.md)
 - [A rebuild copied each truncation once for every shard](archive/bug-input-truncations-multiply-in-archive-rebuild.md)
 - [An upload in progress blocks `archive create` for good](archive/bug-late-upload-blocks-archive-create.md)
 - [`branch delete ID` skipped its checks](archive/bug-leads-branch-delete-skips-checks.md)
@@ -73,6 +78,11 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Two restores with one cluster id shared a pin](archive/bug-leads-restores-share-one-pin.md)
 - [The scrub missed a lost segment that only a branch needed](archive/bug-leads-scrub-misses-pinned-segment.md)
 - [A brief unmount made page servers ignore the index](archive/bug-leads-unmount-disables-index.md)
+- [A build of the archive's index held every truncation of its range in memory](archive/bug-limits-index-merge-holds-all-truncations.md)
+- [The old size of a sparse file scanned the whole index on every retry](archive/bug-limits-old-file-size-scans-whole-log.md)
+- [The archive reader bounded neither replies nor requests](archive/bug-limits-paused-clients-fill-archive-reader.md)
+- [Each queued archive read kept a log tail](archive/bug-limits-queued-archive-reads-pin-log-tails.md)
+- [Wiped servers loaded the archive once for each peer](archive/bug-limits-rebuild-loads-archive-once-per-peer.md)
 - [A rebuild decoded every truncation once for each shard](archive/bug-limits-rebuild-replays-truncations-per-shard.md)
 - [A writer restarted a large batch on a link that loses packets](archive/bug-lossy-link-restarts-uploads.md)
 - [A shard that had lost its first pack was rebuilt as empty](archive/bug-lost-initial-pack-reads-as-empty.md)
@@ -84,16 +94,21 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A new archive got no snapshots from workers without pages](archive/bug-ops-new-archive-never-restorable.md)
 - [Under `no_archive`, a move dropped imported pages](archive/bug-ops-no-archive-after-import.md)
 - [`restore` succeeded for a target that had started](archive/bug-ops-restore-into-used-target.md)
+- [Old reads of small segments exceeded `memory_limit`](archive/bug-pages-old-reads-exceed-memory-limit.md)
+- [A paused deletion destroyed a cluster that was detached meanwhile](archive/bug-paused-deletion-destroys-detached-cluster.md)
 - [A time inside a lost segment mapped to the position before it](archive/bug-position-early-after-lost-segment.md)
 - [`archive position` was early by the length of an outage](archive/bug-position-early-after-outage.md)
 - [`archive position` failed for a restorable time](archive/bug-position-fails-without-segments.md)
 - [`archive position` read a time with an offset as UTC](archive/bug-position-ignores-utc-offset.md)
 - [Subscribers never got trimmed log from a slow archive](archive/bug-record-slow-archive-blocks-catch-up.md)
+- [A restarted replica downloaded every compressed segment that it had not trimmed](archive/bug-restart-downloads-compressed-segments.md)
 - [A restore omitted a named object that the store did not list](archive/bug-restore-omits-unlisted-object.md)
 - [`restore` panicked on an S3 directory marker](archive/bug-restore-panics-on-directory-marker.md)
 - [A restore wrote to its source's archive](archive/bug-restore-writes-to-its-source.md)
 - [A PostgreSQL cluster did not start on SeaweedFS](archive/bug-s3-chunk-taken-for-log-segment.md)
 - [`archive position` was up to one clock tick late for log from 0.2.0](archive/bug-second-archive-position-late-for-old-segments.md)
+- [A listing of the archived log followed a fast uploader without end](archive/bug-segment-listing-never-ends.md)
+- [A slow directory archive never caught up after a burst](archive/bug-slow-directory-gets-three-uploaders.md)
 - [The log was trimmed behind a segment that was never durable](archive/bug-sync-archive-sync-error-trims-log.md)
 - [`export` succeeded although a write had failed](archive/bug-sync-export-misses-write-error.md)
 - [Each retry of a failing snapshot left its packs](archive/bug-t3ops-failing-snapshot-fills-archive.md)
@@ -125,6 +140,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Cancelled reads kept a subscription on a silent replica](client/bug-clients-subscription-cancel-no-failover.md)
 - [A subscription never passed a batch whose transfer took over 2 s](client/bug-clients-subscription-large-batch.md)
 - [Some reads bypassed the client's limit on requests in progress](client/bug-connect-reads-bypass-client-queue-limit.md)
+- [Reads failed after a worker's stall, although it had spare capacity](client/bug-deferred-reads-expire-after-a-stall.md)
 - [A delayed copy of a request undid a later request](client/bug-delayed-renewal-ends-lease.md)
 - [A transaction that was too large for an index was repeated forever](client/bug-fenced-transaction-repeats-forever.md)
 - [`get_file_size` returned one copy's permanent error](client/bug-file-size-fails-with-one-copy.md)
@@ -139,7 +155,9 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A read without a position failed as `too_old`](client/bug-latest-read-fails-as-too-old.md)
 - [On an attached branch, an unreceived position gave a timeout](client/bug-leads-branch-unreceived-position-times-out.md)
 - [The clients' references overstated a lease's duration](client/bug-lease-duration-overstated.md)
+- [One leader change stalled a client's 4,000 writers for a minute](client/bug-limits-many-writers-reconnect-storm.md)
 - [A read cap did not limit new clients](client/bug-new-client-ignores-read-cap.md)
+- [A pinned client without a majority named no new history id](client/bug-pinned-client-misses-history-id.md)
 - [A pinned client's calls succeeded in a new epoch](client/bug-pinned-renewal-follows-new-epoch.md)
 - [A writer behind a slow uplink with a deep queue resent its batch for ever](client/bug-queued-uplink-resends-batch.md)
 - [An open, idle writer did not show that its append was lost](client/bug-raft-idle-writer-never-shows-loss.md)
@@ -183,6 +201,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 
 - [Replicas forgot a claim at a restart](log/bug-backup-claim-unseen-in-outage.md)
 - [One shared address let the old replicas keep the archive](log/bug-backup-claim-with-shared-address.md)
+- [A replica queued up to 250 MB for each subscriber](log/bug-batch-expands-in-subscriber-queues.md)
 - [`archive claim` compared only the ends of two logs](log/bug-claim-compares-only-log-ends.md)
 - [`archive claim` dropped the unarchived log of stopped replicas](log/bug-claim-drops-log-of-stopped-replicas.md)
 - [`archive claim` lost an append that the old cluster acknowledged during the claim](log/bug-claim-loses-append-after-its-check.md)
@@ -207,10 +226,13 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Three replicas reuse a position after one empty and one older disk](log/bug-core-three-replicas-empty-plus-older.md)
 - [After pushback, a writer never sent its truncation](log/bug-core-truncation-after-pushback-unsent.md)
 - [A delayed fence could replace its own repetition](log/bug-delayed-fence-replaces-its-repetition.md)
+- [Frequent elections postponed every repair](log/bug-elections-postpone-repair.md)
 - [An empty replica of a copy served during an outage of the archive](log/bug-empty-replica-of-copy-serves-in-outage.md)
 - [Fenced replicas served again if the archive's new path was not mounted](log/bug-fenced-replicas-serve-with-unmounted-new-url.md)
+- [A follower accepted an archive that was imported after its log had served](log/bug-follower-accepts-late-import.md)
 - [A follower under `no_archive` trimmed at the word of a leader with an archive](log/bug-follower-trims-without-an-archive.md)
 - [A forced recovery counted disks that its own log made stale](log/bug-forced-recovery-counts-superseded-proofs.md)
+- [A forced recovery missed a page server's evidence that the tail was replaced](log/bug-forced-recovery-misses-evidence-of-replaced-tail.md)
 - [Two older disks lose a saved record](log/bug-history-known-2-two-older-disks.md)
 - [A truncation hung behind refused appends](log/bug-history-known-8-truncation-behind-refused-appends.md)
 - [Small batches with truncations hung after 256 KiB in total](log/bug-history-truncation-reserve-exhausted.md)
@@ -218,6 +240,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Pipelined control requests stalled the leader](log/bug-input-pipelined-requests-stall-leader.md)
 - [Unread subscriptions ignored the limit on unread replies](log/bug-input-stalled-subscriptions-exceed-limit.md)
 - [A rebuilt page server took itself for diverged](log/bug-lagging-replica-gives-wrong-origin.md)
+- [A leader that could not read the archive reused archived positions](log/bug-leader-without-archive-reuses-archived-positions.md)
 - [Damage in a log's last block passed for a torn write](log/bug-leads-damaged-last-sector-drops-records.md)
 - [After a false `log recover`, the log served on although the last holder had returned](log/bug-leads-false-log-recover-keeps-serving.md)
 - [With a page server down, a new archive depended on one replica's disk](log/bug-leads-new-archive-start-lost-with-replica.md)
@@ -239,6 +262,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A new log leader cancelled the re-replication of a dead page server](log/bug-new-leader-cancels-rereplication.md)
 - [A new leader restarted a dead exclusive writer's 8 s](log/bug-new-leader-forgets-idle-time.md)
 - [Older disks reused the term of the records that they had lost](log/bug-older-disks-reuse-a-term.md)
+- [Only a client's most specific cap applied](log/bug-only-most-specific-cap-applies.md)
 - [The only replica could not claim the archive after an earlier move](log/bug-only-replica-cannot-claim-after-earlier-move.md)
 - [The only replica was replaced while its old process lived](log/bug-only-replica-replaced-while-it-runs.md)
 - [The old replicas acknowledged appends after `archive claim`](log/bug-ops-claim-does-not-fence.md)
@@ -251,6 +275,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`log force-recover` passed its check for a log that could never own the archive](log/bug-raft-force-recover-ignores-archive-owner.md)
 - [`--accept-loss-after P` lost records before P, and saved a refused batch](log/bug-raft-force-recover-loses-before-position.md)
 - [A leader that might not serve kept the leadership](log/bug-raft-held-leader-never-hands-over.md)
+- [The metadata copy was added to `max_log_size`](log/bug-raft-metadata-copy-exceeds-max-log-size.md)
 - [An isolated disk of an ended epoch stopped all writes once another replica was wiped](log/bug-raft-old-epoch-disk-stops-writes.md)
 - [A cluster's only replica could not move back to its first host](log/bug-raft-only-replica-cannot-move-back.md)
 - [Disks from before the first writer ignored every report of a loss](log/bug-raft-rollback-before-first-writer.md)
@@ -337,6 +362,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Forced recovery moves the term back](operations/bug-log-force-recover-lost-vote.md)
 - [Forced recovery asks to erase the last copies](operations/bug-log-force-recover-no-archive.md)
 - [Forced recovery and `archive create` need each other](operations/bug-ops-force-recover-without-archive.md)
+- [`plan` exited with 0 after a failed trial](operations/bug-plan-succeeds-after-failed-trial.md)
 - [A stalled reader of standard error stopped a node](operations/bug-process-stderr-blocked.md)
 - [A command aborted if its standard error was closed](operations/bug-public-closed-stderr-aborts-command.md)
 - [An upgraded page server was ready while it refused every client](operations/bug-ready-while-refusing-clients.md)
@@ -407,6 +433,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`import --online` zeroed a live page under a trailing hole](postgres/bug-online-import-zeroes-last-hole.md)
 - [A copy without holes turned unwritten pages into zero pages](postgres/bug-ops-import-ignores-changed-holes.md)
 - [Pages imported into a started cluster read as unwritten](postgres/bug-ops-import-into-started-cluster.md)
+- [A primary's batch could fit in no index, and block its `DROP`](postgres/bug-oversized-batch-blocks-primary.md)
 - [An imported partial page made every base backup fail](postgres/bug-partial-page-fails-base-backups.md)
 - [DROP SUBSCRIPTION on a restore dropped the slot of its source's table copy](postgres/bug-pgauto-branch-drops-sync-slot.md)
 - [A returning primary filled its disk](postgres/bug-pgauto-failback-fills-disk.md)
@@ -586,6 +613,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 ## store
 
 - [The archive's index and a worker counted on the same free memory](store/bug-archive-index-races-worker-for-memory.md)
+- [On btrfs or large blocks, a full disk stopped writes for good](store/bug-assume-file-system-keeps-space.md)
 - [A shard copy omitted pages after its source was rebuilt](store/bug-backup-shard-copy-skips-pages.md)
 - [A moment of wrong bytes from the disk destroyed intact pages](store/bug-brief-wrong-bytes-destroy-pages.md)
 - [A burst of new pages filled the index before pushback started](store/bug-burst-outruns-memory-pushback.md)
@@ -600,17 +628,22 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [The log was trimmed behind a copy that was still loading](store/bug-core-trim-behind-one-copy.md)
 - [A damage marker could replace a silent server's intact page](store/bug-damaged-page-replaces-silent-copy.md)
 - [A copy of a damaged page gave a wrong file size](store/bug-damaged-page-shrinks-file-size.md)
+- [The limits of a dead last copy stopped writers](store/bug-dead-last-copy-stops-writers.md)
 - [A diverged worker flooded its log](store/bug-diverged-worker-floods-log.md)
 - [An outage during a drain lost a page's only intact copy](store/bug-drain-outage-loses-intact-page.md)
 - [A drained server answered with another log's file sizes](store/bug-drained-server-keeps-old-epoch-sizes.md)
 - [A server that was added right after the first election left a new cluster without a shard map](store/bug-early-server-change-withholds-shard-map.md)
 - [An empty server copied an unconfirmed store of 0.1.0](store/bug-empty-server-copies-unconfirmed-store.md)
 - [Two emptied servers skipped a whole log, and never rebuilt the shards that they shared](store/bug-empty-servers-skip-untrimmed-log.md)
+- [Waiting file size calls passed the limit on control requests](store/bug-file-size-calls-pass-control-limit.md)
 - [A server with a full disk followed no new shard map](store/bug-full-disk-ignores-new-map.md)
 - [One batch took page servers past `memory_limit`](store/bug-history-large-batch-exceeds-memory-limit.md)
 - [Truncations took page servers past `memory_limit`](store/bug-history-truncations-exceed-memory-limit.md)
 - [A page that was damaged on every copy was not repaired while it was written](store/bug-hot-page-never-repaired.md)
+- [Reads of a page with half of the records were refused](store/bug-hot-page-reads-repeat-their-redo.md)
 - [Repeated truncations of one file stalled every page server](store/bug-input-repeated-truncations-quadratic.md)
+- [A copy that stayed behind the log was never replaced](store/bug-lagging-copy-is-never-replaced.md)
+- [Above 40 workers, the log before a truncation had no limit](store/bug-large-cluster-ignores-unindexed-log-limit.md)
 - [`archive create` accepted a trimmed log although no page server had its pages](store/bug-leads-archive-create-without-copies.md)
 - [Both copies dropped leased history while the archive was unreachable](store/bug-leads-history-dropped-in-archive-outage.md)
 - [One batch of new stripes in one shard stopped the cluster](store/bug-leads-one-shard-batch-stops-workers.md)
@@ -619,9 +652,11 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Reads of one hot page made most reads fail during its pushback](store/bug-limits-hot-page-reads-fail-in-pushback.md)
 - [A last copy stopped all writers while it caught up](store/bug-limits-last-copy-stops-writers.md)
 - [An overload starved snapshots, so the archive outgrew its bound](store/bug-limits-overload-stops-snapshots.md)
+- [A lost page's records counted as space that replay would free](store/bug-lost-page-records-count-as-free-space.md)
 - [A page that no copy had stopped the repair of others](store/bug-lost-page-starves-repairs.md)
 - [A replica took a missing confirmation for a conflict](store/bug-missing-confirmation-taken-for-conflict.md)
 - [A move copied damage that the log could have repaired](store/bug-move-copies-damage-despite-whole-log.md)
+- [A move dropped the last source of a page whose bytes were wrong for 30 s](store/bug-move-drops-last-source-of-mismatched-page.md)
 - [A moved shard was dropped although its new server had lost it](store/bug-moved-shard-dropped-for-empty-server.md)
 - [A lack of file descriptors counted as an unreadable block](store/bug-other-error-taken-for-media-error.md)
 - [Another process took a page server's released reserve](store/bug-other-process-takes-disk-reserve.md)
@@ -636,6 +671,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [Steady truncations starved a drop of a range of files](store/bug-range-drop-starved.md)
 - [A read error during a drain lost a page's only intact copy](store/bug-read-error-in-drain-loses-intact-page.md)
 - [Late reads on one server after another slowed writers to a seventh](store/bug-read-guard-compounds-across-servers.md)
+- [An overloaded core answered half as many reads](store/bug-read-overload-halves-answers.md)
 - [Holes between record buffers took a page server past `memory_limit`](store/bug-record-buffer-holes-exceed-memory-limit.md)
 - [Page servers followed another log's shard map, and deleted pages](store/bug-record-new-epoch-erases-old-stores.md)
 - [Sorting the archived log took a page server past `memory_limit`](store/bug-record-shard-log-exceeds-memory-limit.md)
@@ -648,6 +684,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A slow copy turned a brief mismatch into a lost page](store/bug-replay-slow-copy-keeps-brief-mismatch.md)
 - [A restart took a page server past `memory_limit`](store/bug-restart-exceeds-memory-limit.md)
 - [A copy of an earlier release's directories read its original's pages after a restart](store/bug-restarted-copy-reads-originals-pages.md)
+- [A worker returned to a slow log source without a hedge](store/bug-return-to-slow-log-source.md)
 - [A saturated device stopped the reads of cached pages](store/bug-saturated-device-blocks-worker.md)
 - [The saturation guard starved writers when reads filled the cores](store/bug-saturation-guard-starves-writers.md)
 - [A damaged old version was neither read nor repaired from the archive](store/bug-second-corrupt-copy-hides-archive.md)
@@ -683,3 +720,4 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [A wiped server took its peer's silence for proof that there was no import](store/bug-unrecorded-import-silent-peer.md)
 - [A server of 0.1.0 that was killed after a load from the archive reports `store_diverged` after its upgrade](store/bug-upgrade-refuses-store-with-old-lineage.md)
 - [Waiting pages exceeded a worker's limit](store/bug-waiting-pages-exceed-limit.md)
+- [Wrong bytes at a start set the only copy's intact store aside](store/bug-wrong-bytes-at-start-set-store-aside.md)
