@@ -38,7 +38,9 @@ The kernel takes about 45%, mostly to allocate and copy the pages of files in me
 A merge can outlast a turn, so its packs keep other builders away for the time that 10 MB/s would need. A server runs up to four jobs of level 0, on up to four threads.
 
 An image needs the page at the run's start. Behind a gap, that would need the gap's segments, so level 0 then leaves those images to the merge, which waits for the gap.
-A chain can thus be long, so a read keeps 1 MiB of entries and reads the others again. A merge reads eight start pages at once, from the preceding runs before any manifest, and writes their blocks late.
+At first that held for every page, and a model tester's read of one with most of 245 MiB of log took 54 s on S3, against 1.1 s before. So a page with over 2 MiB of entries in a run gets its images anyway
+(`page_with_most_of_a_run_gets_its_images_behind_a_gap`).
+A chain can still be long, so a read keeps 1 MiB of entries and reads the others again. A merge reads eight start pages at once, from the preceding runs before any manifest, and writes their blocks late.
 At first it cut such a page out of its open block. The page then started a block, and each read of it cost one more request.
 
 ## Truncations

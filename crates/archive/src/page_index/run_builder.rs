@@ -29,6 +29,10 @@ const MAX_POSTPONED_KEY_COUNT: usize = 8;
 const MAX_POSTPONED_BYTES: usize = 4 << 20;
 const MAX_NEW_POINTER_COUNT: usize = 8192;
 
+/// A key with this much memory of entries gets its images even if its start page needs segments.
+/// A read would otherwise need tens of requests in series for each run.
+const MAX_BYTES_WITHOUT_IMAGE: usize = 2 << 20;
+
 /// The records of a page since its last base.
 #[derive(Default)]
 struct ChainLength {
@@ -85,7 +89,7 @@ pub(super) struct RunBuilder<'a> {
     options: &'a IndexOptions,
     range: SegmentRange,
     inputs: &'a [MergeInput],
-    /// Otherwise a chain without a base gets no image.
+    /// Otherwise a chain without a base gets no image, up to [`MAX_BYTES_WITHOUT_IMAGE`].
     reads_start_pages: bool,
     writer: RunWriter<'a>,
     block: OpenBlock,
@@ -231,7 +235,11 @@ impl<'a> RunBuilder<'a> {
                 return Ok(());
             } else if self.try_append_entry(entry) {
                 return Ok(());
-            } else if self.block.base_position.is_none() && self.reads_start_pages {
+            } else if self.block.base_position.is_none() {
+                if !self.reads_start_pages {
+                    // Other keys must not end the postponement before this one's size is known.
+                    self.write_postponed_keys().await?;
+                }
                 let (block, later_entries) = (take(&mut self.block), EntryList::default());
                 self.postponed_keys.push(PostponedKey { key: entry.key, block, later_entries });
             } else {
@@ -297,7 +305,7 @@ impl<'a> RunBuilder<'a> {
 
     async fn write_postponed_keys(&mut self) -> Result<(), ArchiveError> {
         let postponed_keys = take(&mut self.postponed_keys);
-        let reads = postponed_keys.iter().map(|postponed| self.read_start_page(postponed.key));
+        let reads = postponed_keys.iter().map(|postponed| self.read_start_page(postponed));
         let start_pages = try_join_all(reads).await?;
         let later_block = take(&mut self.block);
         for (postponed, mut start_page) in postponed_keys.into_iter().zip(start_pages) {
@@ -319,8 +327,15 @@ impl<'a> RunBuilder<'a> {
         Ok(())
     }
 
-    /// Returns `None` if the archive lacks the page, as a new one does before its first snapshot.
-    async fn read_start_page(&self, key: Key) -> Result<Option<PageContent>, ArchiveError> {
+    /// Returns `None` if the images are left to the merge, or if the archive lacks the page, as a new
+    /// one does before its first snapshot.
+    async fn read_start_page(
+        &self,
+        PostponedKey { key, later_entries, .. }: &PostponedKey,
+    ) -> Result<Option<PageContent>, ArchiveError> {
+        if !self.reads_start_pages && later_entries.get_memory_bytes() < MAX_BYTES_WITHOUT_IMAGE {
+            return Ok(None);
+        }
         match self.reader.read_hot_page(key.get_page_id(), self.range.start).await {
             Ok(content) => Ok(Some(content)),
             Err(error) if error.is_outage() => Err(error),

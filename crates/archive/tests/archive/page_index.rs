@@ -246,6 +246,18 @@ async fn run_behind_a_gap_reads_only_its_own_segments_and_its_long_chain_is_read
 }
 
 #[tokio::test]
+async fn page_with_most_of_a_run_gets_its_images_behind_a_gap() -> Result<()> {
+    let operations = (0..90_000).map(|index| build_insert(PageId::new(1, 7), index)).collect();
+    let log = IndexedLog::create(operations, 10_000).await?;
+    let run =
+        log.build_run(&mut log.create_writer(IndexOptions::default()), 10_000..90_000).await?;
+    log.take_read_bytes();
+    log.create_reader().read_page(PageId::new(1, 7), run.range.end, &[]).await?;
+    assert!(log.take_read_bytes() < 200_000, "a read needs only the last block");
+    log.assert_files_match(77_777, 1..2).await
+}
+
+#[tokio::test]
 async fn log_beyond_the_limits_of_one_sort_gives_one_run() -> Result<()> {
     let build_operation = |index: u64| match (index % 7, u128::from(mix_bits(index) % 30_000)) {
         (0, file) => (PageId::new(3 << 64 | file, index as u32 % 3), Operation::Truncate),
