@@ -175,6 +175,7 @@ Each fixed bug has a file in `bugs/`. `journal/write-bug-index` writes [their in
 
 - [A model's check of the changed tests, and of intermittent failures](reviews/changed-tests.md)
 - [Models' tests of the fixes in 0.4.0](reviews/fixes-of-0.4.0.md)
+- [Models' tests of the work on speed and limits in 0.4.0](reviews/speed-and-limits-of-0.4.0.md)
 - [Code review](reviews/code-review.md)
 - [A model review of the store's version 2 and the robustness fixes](reviews/second-model-review.md)
 - [A model's review of the store's format version 5](reviews/store-version-5.md)

@@ -60,6 +60,7 @@ Each file has the symptom, cause, fix, test and cost of a bug. `journal/write-bu
 - [`restore` and `export` split an atomic batch](archive/bug-history-known-5-restore-inside-batch.md)
 - [Every replica lacked a segment that the archive had](archive/bug-history-known-7-missing-segment.md)
 - [Shards without any copy waited before their load from the archive](archive/bug-history-known-9-archive-load-behind-peer-copies.md)
+- [A hot page behind index runs without images is read one block at a time](archive/bug-hot-page-without-images.md)
 - [A hung directory archive filled the snapshot thread's blocking pool](archive/bug-hung-archive-fills-the-snapshot-pool.md)
 - [A rebuild copied each truncation once for every shard](archive/bug-input-truncations-multiply-in-archive-rebuild.md)
 - [An upload in progress blocks `archive create` for good](archive/bug-late-upload-blocks-archive-create.md)
