@@ -11,9 +11,10 @@ Their scripts are not in the repository.
 | The same on a slow link to S3 | Older | A known issue without a test. |
 | [A hung archive stops snapshots for good](../bugs/archive/bug-hung-archive-fills-the-snapshot-pool.md) | df19695f | Fixed, and the script passes. No test. |
 | [A distant worker changes its log source every 3 s](../bugs/store/bug-return-to-slow-log-source.md) | f3cb0098 | Fixed, and the script passes. |
-| [Old file sizes starve old page reads](../bugs/archive/bug-file-sizes-starve-log-scan.md) | 02dca452 | Fixed. No test. |
-| [A hot page behind runs without images takes 54 s on S3](../bugs/archive/bug-hot-page-without-images.md) | 095c1ce5 | Fixed for pages with over 2 MiB in a run. |
+| [Old file sizes starve old page reads](../bugs/archive/bug-file-sizes-starve-log-scan.md) | 02dca452 | Fixed, and the script passes. No test. |
+| [A hot page behind runs without images takes 54 s on S3](../bugs/archive/bug-hot-page-without-images.md) | 095c1ce5 | Fixed for pages with over 2 MiB in a run, and the script passes. |
 | Ascending truncations of one file exceed `memory_limit` | Older, and made worse by 095c1ce5 | A known issue without a test. |
+| A store stays aside once some of its shards are rebuilt | Older; f0e1168d is incomplete | A known issue without a test. |
 
 ## What found no wrong answer
 
@@ -45,6 +46,7 @@ A tester that did not write them agrees that the two reworded exceptions of the 
 - **The archive's size bound.** In an overload, snapshots now come later. One run left 322 MB against a bound of 289, and another 252 against 249. Side by side on a starved host, the new code left 164 and 104 MB, and 66eeb32a 62 and 47.
 - A restarted replica checks only the length of compressed segments before the newest eight (log-server/src/archive/verify.rs).
 - A resumed split sends nothing while it skips entries (log/src/fanout/mod.rs). With 128 workers on one replica and 1.6 million dropped relations, 20 changed their source. Many more might never finish.
+- From reading: a lagging follower can get `has_lost_records` after an unproven election (log-server/src/archive/verify.rs), one refused peer may hold the log for 10 s after a reboot (log/src/gate/mod.rs), and a damaged outcome object blocks both deletion and detachment (archive/src/branch_outcome.rs).
 - With a `memory_limit` of 64 MiB and disk faults, a server reached 67 MiB, and 65 on 66eeb32a.
 - The scan's own download permits are not in the reader's memory budget, and one hung segment delays all scans (archive/src/page_reader/log_scan.rs).
 - Beside a server of 0.3.0 and with many truncations, runs were deleted repeatedly, and none was merged in 40 s.
