@@ -90,9 +90,26 @@ The index's rate is that of the newest run's end, so it omits gaps before it. Fi
 | Log cores in all; for uploads and the archive's checks | 1.9; 0.07 | 3.4; 0.33 | 2.1 |
 | Load threads' cores | 6.3 | 7.0 | 6.8 |
 
+## At the full rate
+
+26a2be48 and a2b83867 alternate on Zen 3 at `--scale 1`. **None holds, and four are not void.** No read failed.
+
+| Commit | Steal | Read p99, normal; burst; after, ms | Saved, MB/s | Pushback in the burst, s | Slow seconds of 38 | Busy cores, normal; burst | Load threads' cores, normal; burst | All archived after, s | Index in the burst; after, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 26a2be48 | 2.9% | 3.4; 28; 26 | 263 | 12.8 | 34 | 8.6; 15.6 | 7.3; 8.2 | 35 | 10; 13 |
+| **a2b83867** | 0.36% | 1.2; 5.6; 3.2 | 324 | 24.4 | 29 | 10.4; 15.9 | 7.9; 8.4 | 5.1 | 34; 218 |
+| **26a2be48** | 0.03% | 2.2; 6.0; 2.1 | 349 | 14.0 | 28 | 7.8; 15.8 | 6.7; 8.0 | 26 | 18; 27 |
+| **a2b83867** | 0.05% | 0.89; 6.3; 4.3 | 342 | 28.3 | 26 | 10.9; 15.9 | 7.8; 8.2 | 5.1 | 51; 329 |
+| **26a2be48** | 0.04% | 2.2; 7.8; 2.0 | 349 | 21.9 | 30 | 8.0; 15.8 | 7.0; 7.7 | 29 | 20; 20 |
+| a2b83867 | 1.1% | 3.1; 7.7; 3.3 | 298 | 29.0 | 29 | 11.1; 15.9 | 8.3; 8.6 | 5.1 | 34; 218 |
+
+The archive keeps up, and the normal load's p99 is about half. **But in the valid runs the new code saves 2 to 7% less of the burst, with more pushback, and its p99 after the burst is higher.**
+Its workers are 97 to 99% busy, although snapshots, the index and their file threads take only 0.6 to 0.7 cores. The cause is not traced. The suspects are the read path's older cached states and started reads,
+which were never timed on this job, the fixes before 66eeb32a, and workers that sleep in place of polling, since the load threads also need a sixth more time at the normal load.
+
 ## What stands in the way
 
 - **The log's tail.** In the burst, 15 times as many reads wait for their position as for a core. The three replicas share five CPUs here, and their threads wait 1.0 cores' time for one.
 - **The index takes the slack.** With it the servers are busy for 14.7 cores, against 11.1 to 11.8 without an archive. The burst's p99 is 2.3 ms, against 1.8 in the least disturbed run without one, so a quarter is not shown.
-- **The full rate.** Two shortened runs on Zen 5 [did not hold](../design/store/background-threads.md), and each had an untraced stall of half a second.
-- **The hosts.** Of the 24 runs on this page, three are not void. No series can show four runs of five.
+- **The full rate.** Zen 3's workers are full. Two shortened runs on Zen 5 [did not hold](../design/store/background-threads.md), and each had an untraced stall of half a second.
+- **The hosts.** Of the 30 runs on this page, seven are not void. No series has five valid runs of one commit.
